@@ -3,11 +3,9 @@ package org.ruvale.integration;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.ruvale.integration.ScriptedAttempt.selectTasks;
 
-import com.google.common.collect.Iterators;
-import io.grpc.CallOptions;
 import io.grpc.Status;
-import io.grpc.stub.ClientCalls;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -15,15 +13,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Random;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -42,17 +42,15 @@ import org.ruvale.config.ConfigFiles;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
+import org.ruvale.integration.ScriptedAttempt.Part;
 import org.ruvale.node.Failpoints;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.rpc.RpcChannels;
 import org.ruvale.security.TlsIdentity;
 import org.ruvale.wire.AggregatorEvaluateRequest;
-import org.ruvale.wire.AggregatorEvaluateResponse;
-import org.ruvale.wire.AggregatorFailure;
+import org.ruvale.wire.AggregatorEvent;
 import org.ruvale.wire.AggregatorFailure.Kind;
-import org.ruvale.wire.AggregatorServiceGrpc;
-import org.ruvale.wire.AggregatorShard;
 import org.ruvale.wire.ControlQuery;
 import org.ruvale.wire.StandbyStoreRequest;
 import org.ruvale.wire.StandbyStoreServiceGrpc;
@@ -63,7 +61,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Tag("cluster")
 class AggregatorTest {
   private static final String PROJECT = "workers";
-  private static final Random SESSION_IDS = new Random(1);
+
   private static final AtomicInteger EXACT_QUERY_COUNT = new AtomicInteger();
 
   @TempDir private static Path failpointDirectory;
@@ -105,15 +103,15 @@ class AggregatorTest {
     List<List<NodeDescriptor>> shards = List.of(getTriple(0, 0, 0));
     List<AggregatorEvaluateRequest.Builder> requests =
         List.of(
-            createRequest(shards).setQueryId("unknown"),
-            createRequest(shards).setQuery(readmission.replace("age >= 18", "age >= 19")),
-            createRequest(shards).setQuery(readmission.replace("epsilon: 1.0", "epsilon: 1000")),
-            createRequest(shards).setProject("other"));
+            createRequest().setQueryId("unknown"),
+            createRequest().setQuery(readmission.replace("age >= 18", "age >= 19")),
+            createRequest().setQuery(readmission.replace("epsilon: 1.0", "epsilon: 1000")),
+            createRequest().setProject("other"));
     double plannedChunkCount = sumWorkerMetric("ruvale_aggregator_chunks_total");
     for (AggregatorEvaluateRequest.Builder request : requests) {
-      for (AggregatorEvaluateResponse response : runSession(attachTicket(request), shards)) {
-        assertThat(response.getFailure().getKind()).isEqualTo(Kind.NOT_DEBITED);
-        assertThat(response.hasOutput()).isFalse();
+      try (ScriptedAttempt attempt = startAttempt(attachTicket(request))) {
+        assertThat(attempt.awaitLease(attempt.grantLeases(shards).getFirst()))
+            .allMatch(event -> event.getFailure().getKind() == Kind.NOT_DEBITED);
       }
     }
     assertThat(sumWorkerMetric("ruvale_aggregator_chunks_total")).isEqualTo(plannedChunkCount);
@@ -132,31 +130,52 @@ class AggregatorTest {
     assertThat(computeOutput(List.of(getTriple(0, 1, 0)))).isEqualTo(expected);
     assertThat(computeOutput(List.of(getTriple(1, 0, 0), getTriple(0, 1, 1)))).isEqualTo(expected);
     List<List<NodeDescriptor>> shards = List.of(getTriple(0, 0, 0), getTriple(1, 1, 1));
-    for (int slowIndex = 0; slowIndex < shards.size(); slowIndex++) {
-      var request = createRequest(shards);
-      request.getShardsBuilder(slowIndex).setHalvingCount(1 + 2 * slowIndex);
-      assertThat(computeOutput(request, shards)).isEqualTo(expected);
+    for (int smallIndex = 0; smallIndex < shards.size(); smallIndex++) {
+      try (ScriptedAttempt attempt = startAttempt(createRequest().build())) {
+        BitSet fewTasks = selectTasks(4 << (2 * smallIndex), 0);
+        BitSet otherTasks = selectTasks(1, 0);
+        otherTasks.andNot(fewTasks);
+        List<Part> winners =
+            List.of(
+                attempt.grantLease(shards.get(smallIndex), fewTasks, shards),
+                attempt.grantLease(shards.get(1 - smallIndex), otherTasks, shards));
+        assertThat(attempt.computeOutput(winners)).isEqualTo(expected);
+      }
+    }
+  }
+
+  /** Each of two triples evaluates both halves of the tasks. */
+  @Test
+  void anyAttemptOfATaskMayWinButNeverTwoOrNone() {
+    List<List<NodeDescriptor>> triples = List.of(getTriple(0, 0, 0), getTriple(1, 1, 1));
+    long[] expected = computeOutput(triples.subList(0, 1));
+    try (ScriptedAttempt attempt = startAttempt(createRequest().build())) {
+      List<Part> first = attempt.grantLeases(triples);
+      List<Part> second = attempt.grantLeases(triples.reversed());
+      Part bothHalves =
+          new Part(
+              triples.getFirst(),
+              List.of(
+                  first.getFirst().leaseIds().getFirst(), second.getLast().leaseIds().getFirst()));
+
+      for (List<Part> winners : List.of(first, second, List.of(bothHalves))) {
+        assertThat(attempt.computeOutput(winners)).isEqualTo(expected);
+      }
+      assertFailures(attempt.runRelease(List.of(bothHalves, first.getLast())), "twice");
+      assertFailures(attempt.runRelease(List.of(first.getFirst())), "No shard counts");
+      // A failed release loses no sum.
+      assertThat(attempt.computeOutput(first.reversed())).isEqualTo(expected);
     }
   }
 
   @Test
-  void rerunReusesOnlyTheBatchesThatItsThreeWorkersFinishedTogether() throws Exception {
-    List<List<NodeDescriptor>> both = List.of(getTriple(0, 0, 0), getTriple(1, 1, 1));
-    long[] expected = computeOutput(createRequest(both).setExecutionId(1), both);
-    double reusedCount = sumWorkerMetric("ruvale_aggregator_reused_batches_total");
+  void refusesAReleaseThatMixesTheSharesOfTwoAttemptsOfATask() {
+    try (ScriptedAttempt attempt = startAttempt(createRequest().build())) {
+      Part lease = attempt.grantLeases(List.of(getTriple(0, 0, 0))).getFirst();
+      assertThat(attempt.awaitLease(lease)).allMatch(AggregatorEvent::hasEvaluated);
 
-    List<List<NodeDescriptor>> mixed = List.of(getTriple(0, 1, 0), getTriple(1, 0, 1));
-    assertThat(computeOutput(createRequest(mixed).setExecutionId(1), mixed)).isEqualTo(expected);
-    assertThat(computeOutput(createRequest(both).setExecutionId(2), both)).isEqualTo(expected);
-    assertThat(sumWorkerMetric("ruvale_aggregator_reused_batches_total")).isEqualTo(reusedCount);
-
-    for (List<List<NodeDescriptor>> shards :
-        List.of(both.subList(0, 1), both.subList(1, 2), both)) {
-      assertThat(computeOutput(createRequest(shards).setExecutionId(1), shards))
-          .isEqualTo(expected);
-      double previousCount = reusedCount;
-      reusedCount = sumWorkerMetric("ruvale_aggregator_reused_batches_total");
-      assertThat(reusedCount).isGreaterThan(previousCount);
+      assertInvalid(
+          () -> attempt.runRelease(List.of(new Part(getTriple(0, 0, 1), lease.leaseIds()))));
     }
   }
 
@@ -199,8 +218,7 @@ class AggregatorTest {
     Function<List<List<NodeDescriptor>>, long[]> rerun =
         shards ->
             computeOutput(
-                createRequest(shards)
-                    .setExecutionId(1)
+                createRequest()
                     .setQuery(query)
                     .setQueryId(result.get("query_id").asString())
                     .setEpoch(result.get("epoch").asLong()),
@@ -209,8 +227,8 @@ class AggregatorTest {
     long[] expected = rerun.apply(List.of(getTriple(0, 0, 0)));
 
     assertThat(rerun.apply(List.of(getTriple(1, 0, 0), getTriple(0, 1, 1)))).isEqualTo(expected);
-    // This attempt takes half of its units from the previous one.
-    assertThat(rerun.apply(List.of(getTriple(0, 1, 1)))).isEqualTo(expected);
+    // One triple has the units of two leases.
+    assertThat(rerun.apply(List.of(getTriple(0, 1, 1), getTriple(0, 1, 1)))).isEqualTo(expected);
     for (JsonNode cells : result.get("measures")) {
       if (visits.equals("visits") && cells.equals(result.at("/measures/units"))) {
         // Many persons have over 4 visits, so the plain bounds bias this fit.
@@ -250,10 +268,7 @@ class AggregatorTest {
     Function<List<List<NodeDescriptor>>, long[]> rerun =
         shards ->
             computeOutput(
-                createRequest(shards)
-                    .setExecutionId(3)
-                    .setQuery(query)
-                    .setQueryId(result.get("query_id").asString()),
+                createRequest().setQuery(query).setQueryId(result.get("query_id").asString()),
                 shards);
     List<NodeDescriptor> smallTriple = getTriple(1, 1, 1);
     long[] expected = rerun.apply(List.of(smallTriple));
@@ -268,11 +283,10 @@ class AggregatorTest {
       restartWorker(getWorker(2, 1), List.of("env", "_JAVA_OPTIONS=-Xms256m -Xmx256m"));
       cluster.local.start();
 
-      // The later attempts have checkpoints of the batches whose units were retained.
       assertThat(rerun.apply(List.of(smallTriple))).isEqualTo(expected);
       assertThat(sumWorkerMetric("ruvale_aggregator_recomputed_batches_total")).isPositive();
       assertThat(rerun.apply(List.of(getTriple(0, 0, 0), smallTriple))).isEqualTo(expected);
-      assertThat(rerun.apply(List.of(smallTriple))).isEqualTo(expected);
+      assertThat(rerun.apply(List.of(smallTriple, smallTriple))).isEqualTo(expected);
     } finally {
       Files.writeString(configFile, original);
       restartWorker(getWorker(0, 1), List.of());
@@ -317,12 +331,17 @@ class AggregatorTest {
   @Test
   void workersThatDeriveDifferentPlansReleaseNothing() {
     List<NodeDescriptor> triple = getTriple(0, 0, 0);
-    AggregatorEvaluateRequest request = createRequest(List.of(triple)).build();
+    AggregatorEvaluateRequest request = createRequest().build();
     AggregatorEvaluateRequest otherPlan =
         request.toBuilder().setQuery(readmission.replace("age >= 18", "age >= 19")).build();
 
-    assertSessionFails(
-        triple, List.of(request, request, otherPlan), "The workers derive different plans");
+    try (var attempt =
+        new ScriptedAttempt(
+            gatewayChannels, x -> x.equals(triple.getLast()) ? otherPlan : request)) {
+      List<Part> leases = attempt.grantLeases(List.of(triple));
+      assertFailures(attempt.awaitLease(leases.getFirst()), "The workers derive different plans");
+      assertFailures(attempt.runRelease(leases), "The workers derive different plans");
+    }
   }
 
   /** The text stands for one that only the gateway's description allows, as after a new site. */
@@ -330,53 +349,79 @@ class AggregatorTest {
   void aWorkerThatCannotCompileAnAdmittedQueryDoesNotEndIt() {
     List<NodeDescriptor> triple = getTriple(0, 0, 0);
     AggregatorEvaluateRequest request =
-        createRequest(List.of(triple)).setQuery(readmission + "\nsites: [new-site]\n").build();
+        createRequest().setQuery(readmission + "\nsites: [new-site]\n").build();
 
-    AggregatorFailure failure =
-        Iterators.getLast(startCall(gatewayChannels, triple.getFirst(), request)).getFailure();
-
-    assertThat(failure.getMessage()).contains("rejects the query", "new-site");
-    assertThat(failure.getKind()).isEqualTo(AggregatorFailure.Kind.TRANSIENT);
-    assertThat(failure.getWorker()).isEqualTo(triple.getFirst().name());
-  }
-
-  @Test
-  void sumsOfAShardWithAnotherTaskAreNotAdded() {
-    List<List<NodeDescriptor>> shards = List.of(getTriple(0, 0, 0), getTriple(1, 1, 1));
-    AggregatorEvaluateRequest request = createRequest(shards).build();
-    // Another plan or epoch would fail at the debit check. The weight changes only the task digest.
-    AggregatorEvaluateRequest otherTask = request.toBuilder().setWeight(2).build();
-
-    assertSessionFails(
-        shards.stream().flatMap(List::stream).toList(),
-        List.of(request, request, request, otherTask, otherTask, otherTask),
-        "Two shards derive different plans");
-  }
-
-  @Test
-  void outputDoesNotDependOnTheGatewaysTripleCount() {
-    List<List<NodeDescriptor>> shards = List.of(getTriple(0, 0, 0), getTriple(1, 1, 1));
-    long[] expected = computeOutput(shards);
-    for (int tripleCount = 3; tripleCount <= 5; tripleCount++) {
-      var request = createRequest(shards).setTripleCount(tripleCount);
-      request.getShardsBuilder(0).setTriplePosition(tripleCount - 1);
-      assertThat(computeOutput(request, shards)).isEqualTo(expected);
+    try (ScriptedAttempt attempt = startAttempt(request)) {
+      for (AggregatorEvent event :
+          attempt.awaitLease(attempt.grantLeases(List.of(triple)).getFirst())) {
+        assertThat(event.getFailure().getMessage()).contains("rejects the query", "new-site");
+        assertThat(event.getFailure().getKind()).isEqualTo(Kind.TRANSIENT);
+        assertThat(event.getFailure().getWorker())
+            .isIn(triple.stream().map(NodeDescriptor::name).toList());
+      }
     }
-    assertRefused(
-        gatewayChannels,
-        createRequest(shards).setTripleCount(1).build(),
-        Status.Code.INVALID_ARGUMENT);
   }
 
   @Test
-  void refusesTripleWithTwoWorkersOfOneOperator() {
+  void rowsAndSumsOfATripleWithAnotherQueryAreNotUsed() {
+    List<NodeDescriptor> first = getTriple(0, 0, 0);
+    List<NodeDescriptor> second = getTriple(1, 1, 1);
+    AggregatorEvaluateRequest request = createRequest().build();
+    // Another plan or epoch would fail at the debit check. The start changes only the digest.
+    AggregatorEvaluateRequest other = request.toBuilder().setStartMillis(2).build();
+    try (var attempt =
+        new ScriptedAttempt(gatewayChannels, x -> first.contains(x) ? request : other)) {
+      List<Part> leases =
+          List.of(
+              attempt.grantLease(first, selectTasks(2, 0), List.of(first)),
+              attempt.grantLease(second, selectTasks(2, 1), List.of(second)));
+      assertFailures(attempt.runRelease(leases), "Two triples derive different plans");
+    }
+    AggregatorEvaluateRequest uncached =
+        attachTicket(createRequest().setQuery(createCountQuery("K35")));
+    try (var attempt =
+        new ScriptedAttempt(
+            gatewayChannels,
+            x -> uncached.toBuilder().setStartMillis(first.contains(x) ? 1 : 2).build())) {
+      Part lease = attempt.grantLease(first, selectTasks(1, 0), List.of(second));
+      assertFailures(attempt.awaitLease(lease), "Two triples derive different plans");
+    }
+  }
+
+  @Test
+  void outputDoesNotDependOnTheRowOwners() throws Exception {
+    List<NodeDescriptor> first = getTriple(0, 0, 0);
+    List<NodeDescriptor> second = getTriple(1, 1, 1);
+    long[] expected = computeOutput(List.of(first));
+    double forwardedBytes = sumWorkerMetric("ruvale_aggregator_forwarded_bytes_total");
+
+    // A mixed triple has no cached shares.
+    for (var owners : List.of(List.of(first), List.of(second), List.of(first, second))) {
+      for (List<NodeDescriptor> triple : List.of(getTriple(0, 0, 1), getTriple(1, 0, 0))) {
+        try (ScriptedAttempt attempt = startAttempt(createRequest().build())) {
+          Part lease = attempt.grantLease(triple, selectTasks(1, 0), owners);
+          assertThat(attempt.computeOutput(List.of(lease))).isEqualTo(expected);
+        }
+      }
+    }
+    assertThat(sumWorkerMetric("ruvale_aggregator_forwarded_bytes_total"))
+        .isGreaterThan(forwardedBytes);
+  }
+
+  @Test
+  void refusesTripleOrRowOwnerWithTwoWorkersOfOneOperator() {
     List<NodeDescriptor> triple =
         List.of(
             getWorker(0, 0).getDescriptor(),
             getWorker(0, 1).getDescriptor(),
             getWorker(2, 0).getDescriptor());
-    assertRefused(
-        gatewayChannels, createRequest(List.of(triple)).build(), Status.Code.INVALID_ARGUMENT);
+    try (ScriptedAttempt attempt = startAttempt(createRequest().build())) {
+      assertInvalid(() -> attempt.awaitLease(attempt.grantLeases(List.of(triple)).getFirst()));
+    }
+    try (ScriptedAttempt attempt = startAttempt(createRequest().build())) {
+      Part lease = attempt.grantLease(getTriple(0, 0, 0), selectTasks(1, 0), List.of(triple));
+      assertInvalid(() -> attempt.awaitLease(lease));
+    }
   }
 
   @Test
@@ -502,49 +547,22 @@ class AggregatorTest {
     return cells;
   }
 
-  private static AggregatorEvaluateRequest.Builder createRequest(
-      List<List<NodeDescriptor>> shards) {
-    var request =
-        AggregatorEvaluateRequest.newBuilder()
-            .setProject(PROJECT)
-            .setQueryId(released.get("query_id").asString())
-            .setQuery(readmission)
-            .setEpoch(released.get("epoch").asLong())
-            .setTripleCount(2)
-            .setSessionId(SESSION_IDS.nextLong());
-    for (List<NodeDescriptor> triple : shards) {
-      request.addShards(
-          AggregatorShard.newBuilder()
-              .setTriplePosition(triple.getFirst().equals(getWorker(0, 0).getDescriptor()) ? 0 : 1)
-              .addAllWorkers(triple.stream().map(NodeDescriptor::name).toList()));
-    }
-    return request;
+  private static AggregatorEvaluateRequest.Builder createRequest() {
+    return AggregatorEvaluateRequest.newBuilder()
+        .setProject(PROJECT)
+        .setQueryId(released.get("query_id").asString())
+        .setQuery(readmission)
+        .setEpoch(released.get("epoch").asLong());
   }
 
-  /** Claims at once that the debit is committed, and returns each worker's last response. */
-  private static List<AggregatorEvaluateResponse> runSession(
-      AggregatorEvaluateRequest request, List<List<NodeDescriptor>> shards) {
-    var calls =
-        shards.stream()
-            .flatMap(List::stream)
-            .map(worker -> startCall(gatewayChannels, worker, request))
-            .toList();
-    return calls.stream().map(Iterators::getLast).toList();
+  private static ScriptedAttempt startAttempt(AggregatorEvaluateRequest request) {
+    return new ScriptedAttempt(gatewayChannels, _ -> request);
   }
 
-  /** Sends each worker the request at its index. The first triple must return no output share. */
-  private static void assertSessionFails(
-      List<NodeDescriptor> workers,
-      List<AggregatorEvaluateRequest> requests,
-      String expectedCause) {
-    var calls =
-        IntStream.range(0, workers.size())
-            .mapToObj(i -> startCall(gatewayChannels, workers.get(i), requests.get(i)))
-            .toList();
-    List<AggregatorEvaluateResponse> responses = calls.stream().map(Iterators::getLast).toList();
-    assertThat(responses.subList(0, 3)).allMatch(AggregatorEvaluateResponse::hasFailure);
-    assertThat(responses)
-        .anyMatch(response -> response.getFailure().getMessage().contains(expectedCause));
+  private static void assertFailures(List<AggregatorEvent> events, String expectedCause) {
+    assertThat(events)
+        .allMatch(AggregatorEvent::hasFailure)
+        .anyMatch(event -> event.getFailure().getMessage().contains(expectedCause));
   }
 
   private static double countFailedAttempts() throws Exception {
@@ -583,35 +601,31 @@ class AggregatorTest {
 
   /** Runs the released readmission query again, which its debit allows. */
   private static long[] computeOutput(List<List<NodeDescriptor>> shards) {
-    return computeOutput(createRequest(shards), shards);
+    return computeOutput(createRequest(), shards);
   }
 
   private static long[] computeOutput(
       AggregatorEvaluateRequest.Builder request, List<List<NodeDescriptor>> shards) {
-    List<AggregatorEvaluateResponse> responses = runSession(request.build(), shards);
-    long[] output = new long[responses.getFirst().getOutput().getOwnShareCount()];
-    for (AggregatorEvaluateResponse response : responses.subList(0, 3)) {
-      assertThat(response.getFailure().getMessage()).isEmpty();
-      Arrays.setAll(output, i -> output[i] ^ response.getOutput().getOwnShare(i));
+    try (ScriptedAttempt attempt = startAttempt(request.build())) {
+      Map<List<NodeDescriptor>, Part> winners = new LinkedHashMap<>();
+      for (Part part : attempt.grantLeases(shards)) {
+        winners.merge(
+            part.triple(),
+            part,
+            (x, y) ->
+                new Part(
+                    x.triple(),
+                    Stream.concat(x.leaseIds().stream(), y.leaseIds().stream()).toList()));
+      }
+      return attempt.computeOutput(List.copyOf(winners.values()));
     }
-    return output;
   }
 
-  private static void assertRefused(
-      RpcChannels channels, AggregatorEvaluateRequest request, Status.Code code) {
-    assertThatThrownBy(() -> startCall(channels, getWorker(0, 0).getDescriptor(), request).next())
-        .satisfies(error -> assertThat(Status.fromThrowable(error).getCode()).isEqualTo(code));
-  }
-
-  private static Iterator<AggregatorEvaluateResponse> startCall(
-      RpcChannels channels, NodeDescriptor worker, AggregatorEvaluateRequest request) {
-    return ClientCalls.blockingServerStreamingCall(
-        channels
-            .getChannel(worker)
-            .newCall(
-                AggregatorServiceGrpc.getEvaluateMethod(),
-                CallOptions.DEFAULT.withWaitForReady().withDeadlineAfter(60, TimeUnit.SECONDS)),
-        request);
+  private static void assertInvalid(ThrowingCallable step) {
+    assertThatThrownBy(step)
+        .satisfies(error ->
+            assertThat(Status.fromThrowable(error).getCode())
+                .isEqualTo(Status.Code.INVALID_ARGUMENT));
   }
 
   private static List<NodeDescriptor> getTriple(int first, int second, int third) {

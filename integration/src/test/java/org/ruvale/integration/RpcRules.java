@@ -15,6 +15,7 @@ import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.rpc.RpcChannels;
+import org.ruvale.wire.AggregatorRowServiceGrpc;
 import org.ruvale.wire.AggregatorServiceGrpc;
 import org.ruvale.wire.LayoutServiceGrpc;
 import org.ruvale.wire.LinkerPeerServiceGrpc;
@@ -28,7 +29,7 @@ import org.ruvale.wire.StorageServiceGrpc;
 
 /** Who may call each RPC of the nodes that hold data. {@link ControlClusterTest} covers control. */
 final class RpcRules {
-  /** Sites may call each other only within one site. */
+  /** Sites may call each other only within one site, and workers read rows within one operator. */
   private record Rule(Role server, Collection<MethodDescriptor<?, ?>> methods, Role caller) {
     Rule(Role server, ServiceDescriptor service, Role caller) {
       this(server, service.getMethods(), caller);
@@ -57,6 +58,8 @@ final class RpcRules {
           new Rule(Role.AGGREGATOR, AggregatorServiceGrpc.getServiceDescriptor(), Role.GATEWAY),
           new Rule(
               Role.AGGREGATOR, StandbyChunkServiceGrpc.getServiceDescriptor(), Role.AGGREGATOR),
+          new Rule(
+              Role.AGGREGATOR, AggregatorRowServiceGrpc.getServiceDescriptor(), Role.AGGREGATOR),
           new Rule(Role.AGGREGATOR, StandbyStoreServiceGrpc.getServiceDescriptor(), Role.SITE));
 
   private RpcRules() {}
@@ -66,11 +69,11 @@ final class RpcRules {
       NetworkConfig network, NodeDescriptor caller, RpcChannels channels) {
     for (Rule rule : RULES) {
       NodeDescriptor server = network.getNodes(rule.server).getFirst();
-      boolean isOtherSite =
-          server.role() == Role.SITE
-              && caller.role() == Role.SITE
-              && !caller.organization().equals(server.organization());
-      if (caller.role() != rule.caller || isOtherSite) {
+      boolean isWithinOrganization =
+          (server.role() == Role.SITE && caller.role() == Role.SITE)
+              || rule.methods.contains(AggregatorRowServiceGrpc.getReadRowsMethod());
+      if (caller.role() != rule.caller
+          || (isWithinOrganization && !caller.organization().equals(server.organization()))) {
         rule.methods.forEach(method -> assertRefused(channels.getChannel(server), method, caller));
       }
     }

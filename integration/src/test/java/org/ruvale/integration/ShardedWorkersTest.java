@@ -10,6 +10,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -53,7 +56,7 @@ class ShardedWorkersTest {
   private static GatewayClient client;
   private static long personCount;
   private static int descriptionVersion = 1;
-  private static int queryCount;
+  private static final AtomicInteger QUERY_COUNT = new AtomicInteger();
 
   @BeforeAll
   static void startCluster() throws Exception {
@@ -166,6 +169,33 @@ class ShardedWorkersTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void burstIsAnsweredWhileAWorkerIsKilledOrPaused(boolean isPaused) throws Exception {
+    NodeProcess worker = cluster.local.getNode("aggregator-b-2");
+
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Long>> counts = new ArrayList<>();
+      for (int index = 0; index < 12; index++) {
+        counts.add(executor.submit(ShardedWorkersTest::countPersons));
+      }
+      TestCluster.waitUntil(
+          "a query is answered", TIMEOUT, () -> counts.stream().anyMatch(Future::isDone));
+      if (isPaused) {
+        worker.pause();
+      } else {
+        worker.kill();
+      }
+      for (Future<Long> count : counts) {
+        assertThat(count.get()).isEqualTo(personCount);
+      }
+    } finally {
+      if (isPaused) {
+        worker.resume();
+      }
+    }
+  }
+
   /** The levels' order determines how a site encodes them, and how a gateway labels the groups. */
   @ParameterizedTest
   @ValueSource(strings = {"gateway-.*", "gateway-.*|aggregator-.*"})
@@ -225,7 +255,7 @@ class ShardedWorkersTest {
         measure: {type: count}
         epsilon: 1e15
         """
-            .formatted(100 + queryCount++));
+            .formatted(100 + QUERY_COUNT.getAndIncrement()));
   }
 
   /** Returns a count of all persons that reads {@code columnCount} columns of costs. */

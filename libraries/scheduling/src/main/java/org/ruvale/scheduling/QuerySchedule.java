@@ -86,7 +86,7 @@ public final class QuerySchedule {
   public QuerySchedule(TripleLoads loads, double queryCost, boolean isEven) {
     this.loads = loads;
     this.isEven = isEven;
-    taskCost = queryCost / Placement.TASK_COUNT;
+    taskCost = queryCost / TaskPlacement.TASK_COUNT;
   }
 
   /**
@@ -100,7 +100,7 @@ public final class QuerySchedule {
     synchronized (loads) {
       loads.advanceTime(nowSeconds);
       if (roots.isEmpty()) {
-        chooseDivision(Placement.createAllTasks(), listGroups.get())
+        chooseDivision(TaskPlacement.createAllTasks(), listGroups.get())
             .ifPresent(choice -> addLeases(choice, roots, false, nowSeconds));
       } else {
         roots.forEach(root -> repeatTasks(root, listGroups, nowSeconds));

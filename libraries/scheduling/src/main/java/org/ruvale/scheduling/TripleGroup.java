@@ -8,4 +8,4 @@ import java.util.List;
  *
  * @param usableTriples those of the placement's triples that may get a lease now; not empty
  */
-public record TripleGroup(Placement placement, List<String> usableTriples) {}
+public record TripleGroup(TaskPlacement placement, List<String> usableTriples) {}

@@ -78,11 +78,11 @@ final class ClusterSimulation extends Ticker {
   private final SplittableRandom workload;
 
   private final Map<String, Triple> triplesByName = new HashMap<>();
-  private final Placement placement;
+  private final TaskPlacement placement;
   private final TripleLoads loads = new TripleLoads(_ -> 0);
   private final QueryQueue queue = new QueryQueue(() -> 1, this);
   private final int[] taskByChunk;
-  private final double[] sharesByTask = new double[Placement.TASK_COUNT];
+  private final double[] sharesByTask = new double[TaskPlacement.TASK_COUNT];
   private final List<Query> queries = new ArrayList<>();
   private final List<Query> openQueries = new ArrayList<>();
   private final List<Query> runningQueries = new ArrayList<>();
@@ -97,11 +97,11 @@ final class ClusterSimulation extends Ticker {
       triples.add(new Triple());
       triplesByName.put(name, triples.getLast());
     }
-    placement = new Placement(names);
+    placement = new TaskPlacement(names);
     int firstTask = random.nextInt(256);
     taskByChunk =
         IntStream.range(0, CHUNKS_PER_TRIPLE * tripleCount)
-            .map(chunk -> (firstTask + chunk) % Placement.TASK_COUNT)
+            .map(chunk -> (firstTask + chunk) % TaskPlacement.TASK_COUNT)
             .toArray();
     for (int task : taskByChunk) {
       sharesByTask[task] += Math.exp(random.nextGaussian(0, 0.6));

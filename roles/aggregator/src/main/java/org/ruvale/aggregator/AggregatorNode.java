@@ -3,6 +3,8 @@ package org.ruvale.aggregator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -12,21 +14,23 @@ import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.layout.LayoutCache;
 import org.ruvale.aggregator.layout.Shard;
 import org.ruvale.aggregator.link.LinkNetwork;
-import org.ruvale.aggregator.link.RoundMeter;
 import org.ruvale.aggregator.schedule.Scheduler;
-import org.ruvale.aggregator.session.BatchCheckpoints;
 import org.ruvale.aggregator.session.CachePolicy;
 import org.ruvale.aggregator.session.ContributionSource;
 import org.ruvale.aggregator.session.DebitVerifier;
 import org.ruvale.aggregator.session.LiveContributions;
-import org.ruvale.aggregator.session.RowForwarding;
+import org.ruvale.aggregator.session.OpenAttempts;
+import org.ruvale.aggregator.session.RowClient;
+import org.ruvale.aggregator.session.RowService;
 import org.ruvale.aggregator.session.SessionService;
 import org.ruvale.aggregator.session.TaskLoader;
 import org.ruvale.aggregator.session.Worker;
+import org.ruvale.aggregator.session.WorkerLoad;
 import org.ruvale.aggregator.standby.StandbyContributions;
 import org.ruvale.aggregator.standby.StandbyServices;
 import org.ruvale.aggregator.standby.StandbyStore;
 import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.LedgerJournal;
@@ -34,10 +38,10 @@ import org.ruvale.layout.LayoutReader;
 import org.ruvale.layout.ShufflerFileClient;
 import org.ruvale.node.NodeContext;
 import org.ruvale.node.RoleServer;
+import org.ruvale.scheduling.TaskPlacement;
 
 /** One worker of an aggregator operator. Its state is its keys, caches, and standby shares. */
 public final class AggregatorNode implements RoleServer {
-  private static final int CHECKPOINT_HEAP_PERCENT = 2;
 
   private final NodeContext context;
   private final ControlClient control;
@@ -110,15 +114,14 @@ public final class AggregatorNode implements RoleServer {
             new TaskLoader(context, control, layouts),
             new Scheduler(
                 settings, context.ticker(), () -> network.getDelays(context.self().organization())),
-            new RoundMeter(context.ticker()),
             new ContributionSource(
                 new LiveContributions(rowShares),
                 new StandbyContributions(context, standby, computeThreads)),
-            new RowForwarding(context, rowShares),
+            rowShares,
+            new RowClient(context),
             sliceShares,
             new CachePolicy(),
-            new BatchCheckpoints(
-                AggregatorSettings.computeHeapBytes(CHECKPOINT_HEAP_PERCENT), context.ticker()),
+            new WorkerLoad(),
             new DebitVerifier(context.self().name(), control, debits),
             computeThreads,
             context.keys().deriveKey("operator noise key"),
@@ -127,11 +130,16 @@ public final class AggregatorNode implements RoleServer {
 
   @Override
   public void start() {
+    OpenAttempts attempts = new OpenAttempts();
     context
         .rpcServer()
         .register(
-            new SessionService(context, worker, this::isReady),
+            new SessionService(context, worker, attempts, this::isReady),
             SessionService.createAccessPolicy());
+    context
+        .rpcServer()
+        .register(
+            new RowService(worker, attempts), RowService.createAccessPolicy(context.principal()));
     StandbyServices.registerServices(context, standby);
     standby.start();
     follower.start();
@@ -154,9 +162,16 @@ public final class AggregatorNode implements RoleServer {
 
   private Shard getHomeShard() {
     NetworkConfig config = context.network();
-    return Shard.createHome(
-        config.getNodes(Role.AGGREGATOR, config.aggregatorOperators().getFirst()).size(),
-        config.getNodes(Role.AGGREGATOR, context.self().organization()).indexOf(context.self()));
+    List<String> leaders =
+        config.getNodes(Role.AGGREGATOR, config.aggregatorOperators().getFirst()).stream()
+            .map(NodeDescriptor::name)
+            .toList();
+    int position =
+        config.getNodes(Role.AGGREGATOR, context.self().organization()).indexOf(context.self());
+    return new Shard(
+        position < 0 || position >= leaders.size()
+            ? new BitSet()
+            : new TaskPlacement(leaders).getHomeTasks(leaders.get(position)));
   }
 
   /** Keeps the TLS handshakes off the first query's path. */

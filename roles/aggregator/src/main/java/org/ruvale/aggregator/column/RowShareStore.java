@@ -50,7 +50,7 @@ public final class RowShareStore implements AutoCloseable {
   public List<CompletableFuture<SiteContribution>> requestContributions(ShareRequest request) {
     List<Column> admittedColumns =
         request.columns().stream()
-            .filter(column -> admission.admitColumn(column, request.sessionId()))
+            .filter(column -> admission.admitColumn(column, request.query().getAttemptId()))
             .toList();
     List<SiteFetch> fetches =
         request.watermarks().stream()

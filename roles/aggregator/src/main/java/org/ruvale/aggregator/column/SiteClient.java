@@ -55,7 +55,8 @@ final class SiteClient implements AutoCloseable {
   List<List<ChunkShare>> fetchChunks(
       ShareRequest request, ControlWatermark watermark, List<ColumnRange> ranges) {
     String site = watermark.getSite();
-    Queue<NodeDescriptor> untriedReplicas = orderReplicas(site, (int) request.sessionId());
+    Queue<NodeDescriptor> untriedReplicas =
+        orderReplicas(site, (int) request.query().getAttemptId());
     Map<NodeDescriptor, ShareCall> calls = new LinkedHashMap<>();
     Semaphore completions = new Semaphore(0);
     String lastError = "no replica answers";

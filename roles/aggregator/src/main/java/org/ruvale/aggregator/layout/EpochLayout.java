@@ -90,6 +90,10 @@ public final class EpochLayout {
     }
   }
 
+  public boolean containsChunk(Shard shard, int chunkIndex) {
+    return shard.containsKey(rangesByChunk.get(chunkIndex).getFirst().shardKey());
+  }
+
   long countSlots() {
     return rangesByChunk.stream()
         .flatMap(List::stream)
@@ -108,7 +112,7 @@ public final class EpochLayout {
   ShardLayout loadShard(Shard shard) {
     List<Integer> chunkIndexes =
         IntStream.range(0, rangesByChunk.size())
-            .filter(index -> shard.containsKey(rangesByChunk.get(index).getFirst().shardKey()))
+            .filter(index -> containsChunk(shard, index))
             .boxed()
             .toList();
     loader.loadSlices(

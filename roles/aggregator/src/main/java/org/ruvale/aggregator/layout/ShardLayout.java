@@ -3,7 +3,7 @@ package org.ruvale.aggregator.layout;
 import java.util.List;
 
 /**
- * The indexed part of a layout that one triple evaluates.
+ * The indexed part of a layout for which one triple is a home.
  *
  * @param rowSets each slice of {@code chunks} is in exactly one
  */

@@ -105,10 +105,6 @@ public final class LinkNetwork implements AutoCloseable {
         .reduce(LinkDelays.UNKNOWN, LinkDelays::computeMaximum);
   }
 
-  public long countSentBytes() {
-    return (long) sentBytes.count();
-  }
-
   @Override
   public void close() throws IOException {
     watchdog.shutdownNow();

@@ -12,7 +12,7 @@ import java.util.Optional;
  * and a background query yields to later ones. Both offsets are bounded, so no query starves.
  */
 public final class FairQueue {
-  private static final long BACKGROUND_DELAY_NANOS = Duration.ofSeconds(15).toNanos();
+  static final Duration BACKGROUND_DELAY = Duration.ofSeconds(15);
 
   private static final long SHORT_QUERY_ADVANCE_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -68,8 +68,11 @@ public final class FairQueue {
     this.ticker = ticker;
   }
 
-  /** Returns the query's ticket, or nothing if the queue is full. */
-  public synchronized Optional<Ticket> enqueue(String project, long sentBytes, boolean background) {
+  /**
+   * Returns the ticket of a query that started {@code age} ago, or nothing if the queue is full.
+   */
+  public synchronized Optional<Ticket> enqueue(
+      String project, long sentBytes, boolean background, Duration age) {
     long projectQueryCount =
         tickets.stream().filter(ticket -> ticket.project.equals(project)).count();
     if (tickets.size() >= maxQueryCount || 2 * projectQueryCount >= maxQueryCount) {
@@ -78,8 +81,9 @@ public final class FairQueue {
     double meanBytes = tickets.stream().mapToLong(ticket -> ticket.sentBytes).average().orElse(0);
     boolean isShort = projectQueryCount == 0 && (double) sentBytes < SHORT_QUERY_SHARE * meanBytes;
     long offsetNanos =
-        background ? BACKGROUND_DELAY_NANOS : isShort ? -SHORT_QUERY_ADVANCE_NANOS : 0;
-    Ticket ticket = new Ticket(project, background, sentBytes, ticker.read() + offsetNanos);
+        background ? BACKGROUND_DELAY.toNanos() : isShort ? -SHORT_QUERY_ADVANCE_NANOS : 0;
+    Ticket ticket =
+        new Ticket(project, background, sentBytes, ticker.read() - age.toNanos() + offsetNanos);
     tickets.add(ticket);
     return Optional.of(ticket);
   }

@@ -46,6 +46,17 @@ public final class PrioritySemaphore {
       grantWaiters();
     }
 
+    /** Grants a waiting request now, even beyond the capacity. */
+    void forceGrant() {
+      synchronized (PrioritySemaphore.this) {
+        if (!waiters.remove(this)) {
+          return;
+        }
+        usedWeight += weight;
+      }
+      granted.complete(true);
+    }
+
     /** Makes {@code other} close with this permit, and returns this one. */
     Permit attachPermit(Permit other) {
       var _ = closed.thenRun(other::close);

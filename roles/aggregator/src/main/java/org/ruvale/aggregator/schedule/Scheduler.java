@@ -5,6 +5,7 @@ import com.google.common.hash.HashCode;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.ruvale.aggregator.AggregatorSettings;
 import org.ruvale.aggregator.link.LinkDelays;
@@ -54,6 +55,7 @@ public final class Scheduler {
   private final PrioritySemaphore backgroundSemaphore;
 
   private final ColumnClaims columnClaims = new ColumnClaims();
+  private final MemoryWaiters waiters = new MemoryWaiters();
 
   public Scheduler(AggregatorSettings settings, Ticker ticker, Supplier<LinkDelays> linkDelays) {
     this.linkDelays = linkDelays;
@@ -69,18 +71,32 @@ public final class Scheduler {
   }
 
   /** Queues a query that sends {@code sentBytes}, or refuses it at once as overloaded. */
-  public FairQueue.Ticket enqueueQuery(String project, long sentBytes, boolean background) {
+  public FairQueue.Ticket enqueueQuery(
+      String project, long sentBytes, boolean background, Duration age) {
 
     return queue
-        .enqueue(project, sentBytes, background)
+        .enqueue(project, sentBytes, background, age)
         .orElseThrow(() -> new SessionFailure(Kind.OVERLOADED, "The aggregators' queue is full"));
   }
 
+  /** Registers a lease for the time of {@link #awaitColumns} and {@link #awaitMemory}. */
+  public MemoryWaiters.Waiter addWaiter(QueryAge age) {
+    return waiters.addWaiter(age);
+  }
+
+  /** See {@link MemoryWaiters#mustYield}. */
+  public boolean mustYield(QueryAge age) {
+    return waiters.mustYield(age);
+  }
+
   /** Waits for the queries that replicate any of {@code columnDigests}, and claims the others. */
-  public ColumnClaims.Claim awaitColumns(Set<HashCode> columnDigests, SessionLinks links) {
+  public ColumnClaims.Claim awaitColumns(
+      Set<HashCode> columnDigests, MemoryWaiters.Waiter waiter, SessionLinks links) {
     ColumnClaims.Claim claim = columnClaims.claimColumns(columnDigests);
     links.addEndListener(_ -> claim.close());
-    var _ = links.awaitResult(claim.joinEarlierClaims());
+    var _ =
+        links.awaitResult(
+            CompletableFuture.anyOf(claim.joinEarlierClaims(), waiter.getForcedAdmission()));
     return claim;
   }
 
@@ -91,9 +107,15 @@ public final class Scheduler {
 
   /** Waits until a query that replicates {@code bytes} of shares may run, or its session fails. */
   public PrioritySemaphore.Permit awaitMemory(
-      long priority, long bytes, long minHeapBytes, SessionLinks links) {
-    return awaitPermit(
-        memorySemaphore.request(priority, getMemoryWeight(bytes, minHeapBytes)), links);
+      long priority,
+      long bytes,
+      long minHeapBytes,
+      MemoryWaiters.Waiter waiter,
+      SessionLinks links) {
+    PrioritySemaphore.Permit permit =
+        memorySemaphore.request(priority, getMemoryWeight(bytes, minHeapBytes));
+    var _ = waiter.getForcedAdmission().thenRun(permit::forceGrant);
+    return awaitPermit(permit, links);
   }
 
   /** Frees the memory of the shares that other queries have cached while this one waited. */

@@ -2,96 +2,79 @@ package org.ruvale.aggregator.session;
 
 import io.grpc.Status;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.ruvale.aggregator.layout.Shard;
+import java.util.stream.IntStream;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
-import org.ruvale.wire.AggregatorEvaluateRequest;
-import org.ruvale.wire.AggregatorShard;
+import org.ruvale.wire.AggregatorTriple;
 
 /**
- * A worker's position in an attempt.
+ * A worker's position in a lease or a release.
  *
- * @param triples the workers of each shard, in party order
+ * @param triples the workers of each, in party order; a lease has one triple
+ * @param tripleIndex that of this worker's triple
  */
-record Assignment(List<List<NodeDescriptor>> triples, Shard shard, int partyIndex) {
-
+record Assignment(List<List<NodeDescriptor>> triples, int tripleIndex, int partyIndex) {
   /**
-   * Checks that each shard has one worker of each operator, so that no request can route two shares
-   * to one operator, or any share to another role. The division into shards comes from the request
-   * alone, because workers can have different versions of the network description.
+   * Checks that each triple has one worker of each operator, so that no request can route two
+   * shares to one operator, or any share to another role.
    *
-   * @throws SessionFailure naming a worker that {@code network} lacks, so that a rerun avoids it
+   * @throws SessionFailure naming a worker that {@code network} lacks, so that a retry avoids it
    */
   static Assignment create(
-      AggregatorEvaluateRequest request, NodeDescriptor self, NetworkConfig network) {
-    List<AggregatorShard> shards = request.getShardsList();
+      List<AggregatorTriple> requested, NodeDescriptor self, NetworkConfig network) {
     List<List<NodeDescriptor>> triples = new ArrayList<>();
     Set<String> names = new HashSet<>();
-    int shardIndex = -1;
-    for (AggregatorShard shard : shards) {
-      checkRequest(shard.getWorkersCount() == Party.COUNT, "a shard needs three workers");
-      List<NodeDescriptor> triple = new ArrayList<>();
-      for (String name : shard.getWorkersList()) {
-        if (network.findNode(name).isEmpty()) {
-          throw SessionFailure.forWorker(
-              name,
-              "is not in version %d of the network description, which %s has"
-                  .formatted(network.version(), self.name()));
-        }
-        String operator = network.aggregatorOperators().get(triple.size());
-        List<NodeDescriptor> workers = network.getNodes(Role.AGGREGATOR, operator);
-        var worker = workers.stream().filter(node -> node.name().equals(name)).findFirst();
-        checkRequest(worker.isPresent(), name + " is not a worker of " + operator);
-        checkRequest(names.add(name), name + " is in two shards");
-        triple.add(worker.orElseThrow());
+    int tripleIndex = -1;
+    for (AggregatorTriple triple : requested) {
+      triples.add(
+          IntStream.range(0, Party.COUNT)
+              .mapToObj(party -> getWorker(triple, party, self, network))
+              .toList());
+      triple.getWorkersList().forEach(x -> checkRequest(names.add(x), x + " is in two triples"));
+      if (triple.getWorkersList().contains(self.name())) {
+        tripleIndex = triples.size() - 1;
       }
-      if (shard.getWorkersList().contains(self.name())) {
-        shardIndex = triples.size();
-      }
-      triples.add(triple);
     }
-    checkRequest(shardIndex >= 0, "no shard names " + self.name());
-    int tripleCount = request.getTripleCount();
-    List<Integer> positions = shards.stream().map(AggregatorShard::getTriplePosition).toList();
-    checkRequest(
-        tripleCount <= Shard.KEY_COUNT
-            && Collections.min(positions) >= 0
-            && Collections.max(positions) < tripleCount
-            && Set.copyOf(positions).size() == positions.size(),
-        "triple positions %s must be distinct and below triple_count %d, which is at most %d"
-            .formatted(positions, tripleCount, Shard.KEY_COUNT));
-    List<Integer> halvingCounts = shards.stream().map(AggregatorShard::getHalvingCount).toList();
-    checkRequest(
-        Collections.min(halvingCounts) == 0
-            && Collections.max(halvingCounts) <= Shard.MAX_HALVING_COUNT,
-        "halving counts %s must be from 0 to %d, and include 0"
-            .formatted(halvingCounts, Shard.MAX_HALVING_COUNT));
+    checkRequest(tripleIndex >= 0, "no triple names " + self.name());
     return new Assignment(
-        triples,
-        new Shard(tripleCount, positions, halvingCounts, shardIndex),
-        network.aggregatorOperators().indexOf(self.organization()));
+        triples, tripleIndex, network.aggregatorOperators().indexOf(self.organization()));
   }
 
-  int shardIndex() {
-    return shard.index();
-  }
-
-  /** Returns this operator's worker of each shard. */
-  List<NodeDescriptor> listOperatorWorkers() {
-    return triples.stream().map(triple -> triple.get(partyIndex)).toList();
+  /** Returns the triple's worker at {@code partyIndex}, which must be one of that operator. */
+  static NodeDescriptor getWorker(
+      AggregatorTriple triple, int partyIndex, NodeDescriptor self, NetworkConfig network) {
+    checkRequest(triple.getWorkersCount() == Party.COUNT, "a triple needs three workers");
+    String name = triple.getWorkers(partyIndex);
+    NodeDescriptor worker =
+        network
+            .findNode(name)
+            .orElseThrow(() ->
+                SessionFailure.forWorker(
+                    name,
+                    "is not in version %d of the network description, which %s has"
+                        .formatted(network.version(), self.name())));
+    String operator = network.aggregatorOperators().get(partyIndex);
+    checkRequest(
+        worker.role() == Role.AGGREGATOR && worker.organization().equals(operator),
+        name + " is not a worker of " + operator);
+    return worker;
   }
 
   /** Returns whether this worker schedules its triple. */
   boolean isLeader() {
     return partyIndex == 0;
+  }
+
+  /** Returns whether this worker's triple adds up the others' sums. */
+  boolean isFirstTriple() {
+    return tripleIndex == 0;
   }
 
   /** Returns on which side the leader is. Not for the leader itself. */
@@ -100,27 +83,25 @@ record Assignment(List<List<NodeDescriptor>> triples, Shard shard, int partyInde
   }
 
   NodeDescriptor getPeer(Peer peer) {
-    return triples.get(shardIndex()).get(peer.getIndex(partyIndex));
+    return triples.get(tripleIndex).get(peer.getIndex(partyIndex));
   }
 
   /**
-   * Returns this operator's workers with which partial sums are exchanged: for shard 0, which adds
-   * them up, those of the other shards, and for the other shards that of shard 0.
+   * Returns this operator's workers with which partial sums are exchanged: in the first triple
+   * those of the others, and in the others that of the first.
    */
-  List<NodeDescriptor> listShardPeers() {
-    return shardIndex() == 0
-        ? listOperatorWorkers().subList(1, triples.size())
-        : listOperatorWorkers().subList(0, 1);
+  List<NodeDescriptor> listSumPeers() {
+    return (isFirstTriple() ? triples.subList(1, triples.size()) : triples.subList(0, 1))
+        .stream().map(triple -> triple.get(partyIndex)).toList();
   }
 
   List<NodeDescriptor> listAllPeers() {
-    List<NodeDescriptor> peers = new ArrayList<>(listOperatorWorkers());
-    peers.remove(shardIndex());
+    List<NodeDescriptor> peers = new ArrayList<>(listSumPeers());
     peers.addAll(List.of(getPeer(Peer.NEXT), getPeer(Peer.PREVIOUS)));
     return peers;
   }
 
-  private static void checkRequest(boolean condition, String message) {
+  static void checkRequest(boolean condition, String message) {
     if (!condition) {
       throw Status.INVALID_ARGUMENT.withDescription(message).asRuntimeException();
     }

@@ -7,7 +7,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.aggregator.link.RoundMeter;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.aggregator.link.TracedLink;
 import org.ruvale.aggregator.link.TripleLink;
@@ -22,6 +21,7 @@ import org.ruvale.trace.Trace;
  * Runs a session's protocols, each on a lane and a platform thread of its own. The three workers
  * must start them in the same order.
  *
+ * @param tripleCount the triples that evaluate the query at the same time
  * @param roleSeed from the plan, so that message sizes are a function of the plan and the layout
  */
 record BatchRunner(
@@ -30,6 +30,7 @@ record BatchRunner(
     SessionLinks links,
     TripleChannel channel,
     Trace trace,
+    int tripleCount,
     long roleSeed) {
   private static final byte[] START_SIGNAL = {1};
 
@@ -51,7 +52,7 @@ record BatchRunner(
       FairQueue.@Nullable Ticket ticket,
       BatchProtocol<T, R> protocol) {
     List<CompletableFuture<R>> runs = new ArrayList<>();
-    BatchRoles roles = new BatchRoles(roleSeed + assignment.shardIndex());
+    BatchRoles roles = new BatchRoles(roleSeed);
     List<Long> sentBytes =
         batches.stream().map(batch -> batch.stream().mapToLong(getBytes).sum()).toList();
     List<Supplier<PrioritySemaphore.Permit>> permits =
@@ -61,12 +62,7 @@ record BatchRunner(
                 .map(bytes ->
                     worker
                         .scheduler()
-                        .requestBatch(
-                            ticket,
-                            bytes,
-                            assignment.triples().size(),
-                            channel.getMinHeapBytes(),
-                            links))
+                        .requestBatch(ticket, bytes, tripleCount, channel.getMinHeapBytes(), links))
                 .toList();
     for (List<T> batch : batches) {
       int batchIndex = roles.assignIndex(sentBytes.get(runs.size()));
@@ -85,14 +81,12 @@ record BatchRunner(
   /** Starts {@code protocol} at once. Its failure aborts the session. */
   <R> CompletableFuture<R> startLane(Function<Party, R> protocol) {
     TripleLink lane = channel.openLane();
-    RoundMeter.MeteredLink meteredLane = worker.roundMeter().meterLink(lane);
+
     PairKeys keys = channel.createKeys();
     return CompletableFuture.supplyAsync(
         () -> {
-          try (meteredLane;
-              Activity activity = trace.startActivity()) {
-            var party =
-                new Party(channel.getPartyIndex(), new TracedLink(meteredLane, activity), keys);
+          try (Activity activity = trace.startActivity()) {
+            var party = new Party(channel.getPartyIndex(), new TracedLink(lane, activity), keys);
             R result = protocol.apply(party);
             party.verify();
             lane.finish();

@@ -33,7 +33,8 @@ public final class CachePolicy {
   List<Integer> admitColumns(Task task) {
     List<Column> columns = task.columns();
     return IntStream.range(0, columns.size())
-        .filter(index -> admission.admitColumn(columns.get(index), task.request().getSessionId()))
+        .filter(index ->
+            admission.admitColumn(columns.get(index), task.query().request().getAttemptId()))
         .boxed()
         .toList();
   }

@@ -15,7 +15,6 @@ public record ContributionSource(LiveContributions live, StandbyContributions st
    * SessionFailure}. All three workers call it at the same step with the same {@code plan}, so it
    * may communicate over {@code channel}.
    *
-   * @param exchange gets its one request of the session
    * @return in each contribution, only the missing columns of which this operator holds a share
    */
   List<SiteContribution> collectContributions(
@@ -23,7 +22,7 @@ public record ContributionSource(LiveContributions live, StandbyContributions st
     List<Column> columns =
         plan.missingSlicesByColumn().keySet().stream().map(task.columns()::get).toList();
     if (columns.isEmpty()) {
-      var _ = exchange.requestContributions(plan, List.of(), List.of());
+
       return List.of();
     }
     List<Column> heldColumns =

@@ -21,17 +21,18 @@ public record DebitVerifier(String workerName, ControlClient control, LedgerJour
   private static final Duration JOURNAL_TIMEOUT = Duration.ofSeconds(10);
 
   /**
-   * Returns the ledger entry, once a linearizable read has shown the debit of exactly {@code task}.
+   * Returns the ledger entry, once a linearizable read has shown the debit of exactly {@code
+   * query}.
    */
-  ControlQuery verifyDebit(Task task) {
+  ControlQuery verifyDebit(LoadedQuery query) {
     ControlQuery debit;
     try {
       debit =
           control.confirmDebit(
-              new QueryId(task.request().getQueryId()),
-              ByteString.copyFrom(task.query().plan().digest().asBytes()),
-              EpochNumber.fromEpoch(task.epoch()),
-              Budget.fromCost(task.query().cost()));
+              new QueryId(query.request().getQueryId()),
+              ByteString.copyFrom(query.plan().digest().asBytes()),
+              EpochNumber.fromEpoch(query.epoch()),
+              Budget.fromCost(query.compiled().cost()));
     } catch (ControlException e) {
       boolean refused = e.hasCode(ErrorCode.NOT_DEBITED) || e.hasCode(ErrorCode.NOT_FOUND);
       throw refused
@@ -39,7 +40,7 @@ public record DebitVerifier(String workerName, ControlClient control, LedgerJour
           : SessionFailure.forWorker(workerName, e.getError().getMessage());
     }
     // The sites' policies were applied to this project.
-    if (!debit.getProject().equals(task.request().getProject())) {
+    if (!debit.getProject().equals(query.request().getProject())) {
       throw new SessionFailure(Kind.NOT_DEBITED, "The debit belongs to another project");
     }
     awaitWrite(

@@ -10,7 +10,6 @@ import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.aggregator.link.PeerStream;
 import org.ruvale.aggregator.schedule.FairQueue;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.tally.FitPassProgram;
@@ -32,12 +31,12 @@ final class FitStage {
   private static final int MIN_PART_WORDS = 256;
   private static final int MAX_PART_WORDS = 2_048;
 
-  private final Task task;
+  private final LoadedQuery query;
   private final Plan plan;
   private final QueryCircuit circuit;
   private final BatchRunner runner;
   private final FairQueue.@Nullable Ticket ticket;
-  private final List<PeerStream> shardStreams;
+  private final SumLinks sumLinks;
   private final boolean isFirstShard;
   private final FitUnits units;
 
@@ -49,23 +48,21 @@ final class FitStage {
    *
    * @param ticket null except on the leader. A pass holds the scheduler's permits only while its
    *     own shard computes, so shards that wait for each other cannot deadlock.
-   * @param shardStreams lead to the workers of {@link Assignment#listShardPeers}
    */
   FitStage(
-      Task task,
-      QueryCircuit circuit,
+      LoadedQuery query,
       BatchRunner runner,
       FairQueue.@Nullable Ticket ticket,
-      List<PeerStream> shardStreams,
+      SumLinks sumLinks,
       FitUnits units) {
-    this.task = task;
-    this.circuit = circuit;
+    this.query = query;
     this.runner = runner;
     this.ticket = ticket;
-    this.shardStreams = shardStreams;
-    plan = task.query().plan();
-    isFirstShard = runner.assignment().shardIndex() == 0;
+    this.sumLinks = sumLinks;
     this.units = units;
+    circuit = query.circuit();
+    plan = query.plan();
+    isFirstShard = sumLinks.isFirstTriple();
   }
 
   /**
@@ -88,7 +85,7 @@ final class FitStage {
                 if (indexes.length == 0) {
                   return new long[0];
                 }
-                return distributeWords(
+                return sumLinks.distributeWords(
                     released.map(shares ->
                         runner.runLane(
                             party -> QueryCircuit.openReleasedWords(party, shares, indexes))),
@@ -121,7 +118,7 @@ final class FitStage {
 
   /** Samples the noise while {@code sumTotals} gives shard 0 its shares of the pass's totals. */
   private long[] openPass(FitPass pass, Supplier<long[]> sumTotals) {
-    byte[] contentDigest = task.epoch().getContentDigest().toByteArray();
+    byte[] contentDigest = query.epoch().getContentDigest().toByteArray();
     Optional<CompletableFuture<long[]>> noise =
         isFirstShard
             ? Optional.of(
@@ -129,7 +126,7 @@ final class FitStage {
                     circuit.sampleFitNoise(party, pass, runner.worker().noiseKey(), contentDigest)))
             : Optional.empty();
     long[] totals = sumTotals.get();
-    return distributeWords(
+    return sumLinks.distributeWords(
         noise
             .map(runner.channel()::awaitResult)
             .map(shares ->
@@ -172,7 +169,7 @@ final class FitStage {
                 circuit.recomputeFitTotals(
                     party, program, batchIndex, Lists.transform(batch, PlannedChunk::job)))
         .forEach(totals::addSums);
-    totals.collectAtFirstShard(isFirstShard, shardStreams, task);
+    sumLinks.collectSums(totals);
     return totals.getSums();
   }
 
@@ -186,19 +183,5 @@ final class FitStage {
     return IntStream.iterate(0, from -> from < wordCount, from -> from + partWords)
         .mapToObj(from -> new Part(from, Math.min(wordCount, from + partWords)))
         .toList();
-  }
-
-  /** Returns the {@code length} words that shard 0 has {@code opened}, on every shard. */
-  private long[] distributeWords(Optional<long[]> opened, int length) {
-    PartialSums words = new PartialSums(length);
-    opened.ifPresent(words::addSums);
-    for (PeerStream stream : shardStreams) {
-      if (isFirstShard) {
-        words.sendSums(stream, task);
-      } else {
-        words.receiveSums(stream, task);
-      }
-    }
-    return words.getSums();
   }
 }

@@ -41,7 +41,13 @@ record FitUnits(List<UnitPlanes> retained, List<List<PlannedChunk>> recomputedBa
     return new FitUnits(new ArrayList<>(), recomputed.stream().mapToObj(batches::get).toList());
   }
 
-  /** Fails the attempt if {@code unitBytes} exceeds the heap. The message omits the secret size. */
+  static FitUnits joinUnits(List<FitUnits> parts) {
+    return new FitUnits(
+        parts.stream().flatMap(part -> part.retained().stream()).toList(),
+        parts.stream().flatMap(part -> part.recomputedBatches().stream()).toList());
+  }
+
+  /** Fails the lease if {@code unitBytes} exceeds the heap. The message omits the secret size. */
   static void checkSize(long unitBytes, long minHeapBytes) {
     if (unitBytes > minHeapBytes) {
       throw new SessionFailure(

@@ -1,82 +1,64 @@
 package org.ruvale.aggregator.session;
 
-import com.google.common.primitives.Longs;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.ruvale.aggregator.link.SessionFailure;
-import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.node.Failpoints;
-import org.ruvale.wire.AggregatorEvaluateResponse;
-import org.ruvale.wire.AggregatorFailure.Kind;
-import org.ruvale.wire.AggregatorOutput;
+import org.ruvale.wire.AggregatorEvent;
 
-/** The worker's end of one {@code Evaluate} call. Only the session's thread sends. */
-final class GatewayCall implements Session.Caller {
-  /** A session holds memory while it waits, so a paused gateway must not keep it for long. */
+/** The worker's end of one {@code Evaluate} call. Thread-safe. */
+final class GatewayCall {
+  /** An attempt holds memory, so a paused gateway must not keep it for long. */
   static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(10);
 
-  private final StreamObserver<AggregatorEvaluateResponse> responses;
-  private final CompletableFuture<Void> debit = new CompletableFuture<>();
-  private final CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+  private final StreamObserver<AggregatorEvent> events;
+  private final CompletableFuture<Boolean> end = new CompletableFuture<>();
   private final AtomicLong heartbeatCount = new AtomicLong();
   private final Duration heartbeatTimeout;
+  private boolean isClosed;
 
-  GatewayCall(StreamObserver<AggregatorEvaluateResponse> responses, Duration heartbeatTimeout) {
-    this.responses = responses;
+  GatewayCall(StreamObserver<AggregatorEvent> events, Duration heartbeatTimeout) {
+    this.events = events;
     this.heartbeatTimeout = heartbeatTimeout;
   }
 
-  /** Completes, with whether the session has succeeded, before the last response is sent. */
-  CompletableFuture<Boolean> getOutcome() {
-    return outcome;
+  /** Completes at the call's end, with whether the gateway has closed it normally. */
+  CompletableFuture<Boolean> getEnd() {
+    return end;
   }
 
-  void announceDebit() {
-    debit.complete(null);
+  /** Drops the event if the call has ended. */
+  synchronized void sendEvent(long id, AggregatorEvent.Builder event) {
+    if (!isClosed) {
+      events.onNext(event.setId(id).build());
+    }
   }
 
-  @Override
-  public CompletableFuture<Void> requestDebit() {
-    responses.onNext(AggregatorEvaluateResponse.newBuilder().setFetched(true).build());
-    restartTimeout();
-    return debit;
+  void close(Status status) {
+    synchronized (this) {
+      if (isClosed) {
+        return;
+      }
+      isClosed = true;
+      if (status.isOk()) {
+        events.onCompleted();
+      } else {
+        events.onError(status.asRuntimeException());
+      }
+    }
+    end.complete(status.isOk());
   }
 
-  @Override
-  public void sendOutput(Optional<SharedPlane> output) {
-    output.ifPresent(shares -> Failpoints.corruptWord("aggregator.output-share", shares.own()));
-    var message = AggregatorOutput.newBuilder();
-    output.ifPresent(shares ->
-        message
-            .addAllOwnShare(Longs.asList(shares.own()))
-            .addAllPreviousShare(Longs.asList(shares.previous())));
-    finish(AggregatorEvaluateResponse.newBuilder().setOutput(message).build());
-  }
-
-  void sendFailure(SessionFailure failure) {
-    finish(AggregatorEvaluateResponse.newBuilder().setFailure(failure.getFailure()).build());
-  }
-
-  /** Starts the timeout of the debit again. Each heartbeat of the gateway does that. */
+  /** Each command of the gateway starts the timeout again. */
   void restartTimeout() {
     long count = heartbeatCount.incrementAndGet();
     CompletableFuture.delayedExecutor(heartbeatTimeout.toMillis(), TimeUnit.MILLISECONDS)
         .execute(() -> {
           if (heartbeatCount.get() == count) {
-            debit.completeExceptionally(
-                new SessionFailure(Kind.TRANSIENT, "The gateway has not committed the debit"));
+            close(Status.DEADLINE_EXCEEDED.withDescription("The gateway has sent no heartbeat"));
           }
         });
-  }
-
-  private void finish(AggregatorEvaluateResponse response) {
-    if (outcome.complete(response.hasOutput())) {
-      responses.onNext(response);
-      responses.onCompleted();
-    }
   }
 }

@@ -16,7 +16,7 @@ import org.ruvale.wire.AggregatorFailure.Kind;
 import org.ruvale.wire.AggregatorHello;
 
 /** The three workers check that they compute the same task, and find their common cached shares. */
-record Handshake(Task task, TripleChannel channel) {
+record Handshake(ByteString digest, TripleChannel channel) {
   private static final int GENERATION_RANDOM_BITS = 21;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -27,21 +27,28 @@ record Handshake(Task task, TripleChannel channel) {
   }
 
   /**
-   * Sends this worker's hello, which from the leader also admits the query, and reads the peers'.
-   * Afterwards the channel has fresh keys, and {@code inventory} has only the shares that all three
-   * hold.
+   * Exchanges the hellos. Afterwards {@code inventory} has only the shares that all three hold. The
+   * leader's hello also admits the lease.
+   */
+  void agreeOnShares(
+      ShareInventory inventory, AggregatorHello offer, Map<Peer, AggregatorHello> receivedHellos) {
+    AggregatorHello hello =
+        offer.toBuilder().addAllCachedGenerations(inventory.listGenerations()).build();
+    for (AggregatorHello peerHello : exchangeHellos(hello, receivedHellos)) {
+      inventory.retainCommonEntries(peerHello.getCachedGenerationsList());
+    }
+  }
+
+  /**
+   * Sends this worker's hello, and returns the peers'. Afterwards the channel has fresh keys.
    *
    * @param receivedHellos the hellos that this worker has already read
-   * @return the peers' hellos
    */
   List<AggregatorHello> exchangeHellos(
-      ShareInventory inventory, AggregatorHello offer, Map<Peer, AggregatorHello> receivedHellos) {
+      AggregatorHello offer, Map<Peer, AggregatorHello> receivedHellos) {
     byte[] key = new byte[PairKeys.KEY_BYTES];
     RANDOM.nextBytes(key);
-    var hello =
-        offer.toBuilder()
-            .setTaskDigest(task.digest())
-            .addAllCachedGenerations(inventory.listGenerations());
+    var hello = offer.toBuilder().setTaskDigest(digest);
     TripleLink link = channel.getControlLink();
     link.previous().sendMessage(hello.build().toByteArray());
     link.next().sendMessage(hello.setPairKey(ByteString.copyFrom(key)).build().toByteArray());
@@ -50,7 +57,6 @@ record Handshake(Task task, TripleChannel channel) {
       AggregatorHello peerHello =
           requireNonNullElseGet(receivedHellos.get(peer), () -> receiveHello(peer));
       peerHellos.add(peerHello);
-      inventory.retainCommonEntries(peerHello.getCachedGenerationsList());
       if (peer == Peer.PREVIOUS) {
         channel.setKeys(new PairKeys(key, peerHello.getPairKey().toByteArray()));
       }
@@ -65,7 +71,7 @@ record Handshake(Task task, TripleChannel channel) {
     } catch (InvalidProtocolBufferException e) {
       throw new SessionFailure(Kind.TRANSIENT, "A worker sent a malformed hello");
     }
-    if (!hello.getTaskDigest().equals(task.digest())) {
+    if (!hello.getTaskDigest().equals(digest)) {
       throw new SessionFailure(
           Kind.TRANSIENT,
           "The workers derive different plans or layouts; compare their versions and network"

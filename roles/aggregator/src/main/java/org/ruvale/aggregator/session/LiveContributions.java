@@ -25,8 +25,7 @@ public record LiveContributions(RowShareStore store) {
       List<Column> heldColumns,
       Runnable checkActive) {
     return store.requestContributions(
-        new ShareRequest(
-            task.request(), watermarks, heldColumns, task.request().getSessionId(), checkActive));
+        new ShareRequest(task.query().request(), watermarks, heldColumns, checkActive));
   }
 
   /**

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import org.ruvale.aggregator.link.PeerStream;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
@@ -25,30 +24,20 @@ final class PartialSums {
     return sums.clone();
   }
 
-  /** Adds all shards' sums to those of shard 0. */
-  void collectAtFirstShard(boolean isFirstShard, List<PeerStream> shardStreams, Task task) {
-    for (PeerStream stream : shardStreams) {
-      if (isFirstShard) {
-        receiveSums(stream, task);
-      } else {
-        sendSums(stream, task);
-      }
-    }
-  }
-
   /** Sends the sums to another worker of the same operator. */
-  void sendSums(PeerStream stream, Task task) {
+  void sendSums(PeerStream stream, ByteString digest) {
     ByteBuffer bytes = ByteBuffer.allocate(sums.length * Long.BYTES);
     bytes.asLongBuffer().put(getSums());
-    stream.sendMessage(task.digest().toByteArray());
+    stream.sendMessage(digest.toByteArray());
     stream.send(MemorySegment.ofArray(bytes.array()));
     stream.flush();
   }
 
-  /** Adds the sums of another shard of the same task. */
-  void receiveSums(PeerStream stream, Task task) {
-    if (!ByteString.copyFrom(stream.receiveMessage()).equals(task.digest())) {
-      throw new SessionFailure(Kind.TRANSIENT, "Two shards derive different plans or layouts");
+  /** Adds the sums of another triple that has the same {@code digest}. */
+  void receiveSums(PeerStream stream, ByteString digest) {
+    if (!ByteString.copyFrom(stream.receiveMessage()).equals(digest)) {
+      throw new SessionFailure(
+          Kind.TRANSIENT, "Two triples derive different plans, layouts or winners");
     }
     ByteBuffer bytes = ByteBuffer.allocate(sums.length * Long.BYTES);
     stream.receive(MemorySegment.ofArray(bytes.array()));

@@ -18,12 +18,19 @@ final class PhaseTimer {
   private static final Duration SLOW_SESSION_DURATION = Duration.ofMillis(700);
 
   private final MeterRegistry metrics;
-  private final Trace trace;
+  private final String queryId;
+  private Trace trace;
   private final Map<String, Long> millisByPhase = new LinkedHashMap<>();
   private Duration totalDuration = Duration.ZERO;
 
   PhaseTimer(MeterRegistry metrics, String queryId) {
     this.metrics = metrics;
+    this.queryId = queryId;
+    trace = new Trace(queryId);
+  }
+
+  /** Starts a new trace, so that the wait since the last phase belongs to no phase. */
+  void restartTrace() {
     trace = new Trace(queryId);
   }
 
@@ -42,7 +49,7 @@ final class PhaseTimer {
     if (totalDuration.compareTo(SLOW_SESSION_DURATION) > 0) {
       LOGGER.info(
           "query {} was slow: {} ms, {} MB to send after the selection, {} MB of shares not cached",
-          task.request().getQueryId(),
+          task.query().request().getQueryId(),
           millisByPhase,
           chunks.stream().mapToLong(chunk -> chunk.estimate().sentBytes()).sum() >> 20,
           plan.missingBytes() >> 20);

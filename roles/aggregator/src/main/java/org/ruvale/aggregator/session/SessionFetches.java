@@ -16,29 +16,23 @@ import org.ruvale.aggregator.column.ChunkShare;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.RowShareStore;
 import org.ruvale.aggregator.column.ShareRequest;
-import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.wire.ControlWatermark;
 
-/** Fetches each column of a site once in a session, whichever shards need it. Thread-safe. */
+/** Fetches each column of a site once in an attempt, whichever leases need it. Thread-safe. */
 final class SessionFetches {
   private record Key(String site, HashCode column) {}
 
   private final RowShareStore store;
-  private final Task task;
-  private final SessionLinks links;
+  private final LoadedQuery query;
+  private final Runnable checkActive;
   private final Map<Key, CompletableFuture<List<ChunkShare>>> fetches = new HashMap<>();
   private final Set<Key> verifiedKeys = ConcurrentHashMap.newKeySet();
 
-  SessionFetches(RowShareStore store, Task task, SessionLinks links) {
+  SessionFetches(RowShareStore store, LoadedQuery query, Runnable checkActive) {
     this.store = store;
-    this.task = task;
-    this.links = links;
-    links.addEndListener(end -> {
-      if (end.getFailure().getHasUnrelatedShares()) {
-        task.columns().forEach(store::invalidateColumn);
-      }
-    });
+    this.query = query;
+    this.checkActive = checkActive;
   }
 
   /** Returns for each site the future chunks of each column. */
@@ -62,26 +56,25 @@ final class SessionFetches {
                     .toList()));
   }
 
-  /** Waits for a site's chunks, and checks each against the site's checksum once in the session. */
+  /** Waits for a site's chunks, and checks each against the site's checksum once in the attempt. */
   List<List<ChunkShare>> awaitIntactChunks(ControlWatermark site, List<Column> columns) {
     List<List<ChunkShare>> chunksByColumn =
-        links.awaitResult(requireNonNull(fetchColumns(List.of(site), columns).get(site)));
+        requireNonNull(fetchColumns(List.of(site), columns).get(site)).join();
     for (int index = 0; index < columns.size(); index++) {
-      if (verifiedKeys.add(createKey(site, columns.get(index)))
+      if (!verifiedKeys.contains(createKey(site, columns.get(index)))
           && !chunksByColumn.get(index).stream().allMatch(ChunkShare::isIntact)) {
         store.invalidateColumn(columns.get(index));
         throw new CorruptShareException(
-            "a site's share for another shard differs from its checksum");
+            "a site's share for another worker differs from its checksum");
       }
+      verifiedKeys.add(createKey(site, columns.get(index)));
     }
     return chunksByColumn;
   }
 
   private void startFetches(List<ControlWatermark> sites, List<Column> columns) {
     var contributions =
-        store.requestContributions(
-            new ShareRequest(
-                task.request(), sites, columns, task.request().getSessionId(), links::checkOpen));
+        store.requestContributions(new ShareRequest(query.request(), sites, columns, checkActive));
     for (int site = 0; site < sites.size(); site++) {
       for (int column = 0; column < columns.size(); column++) {
         int columnIndex = column;

@@ -1,22 +1,18 @@
 package org.ruvale.aggregator.session;
 
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.aggregator.column.SliceShareCache;
-import org.ruvale.aggregator.link.SessionFailure;
-import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.config.Role;
 import org.ruvale.node.NodeContext;
 import org.ruvale.rpc.AccessPolicy;
-import org.ruvale.trace.Span;
-import org.ruvale.wire.AggregatorEvaluateRequest;
-import org.ruvale.wire.AggregatorEvaluateResponse;
-import org.ruvale.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.AggregatorCommand;
+import org.ruvale.wire.AggregatorEvent;
 import org.ruvale.wire.AggregatorLoad;
 import org.ruvale.wire.AggregatorLoadRequest;
 import org.ruvale.wire.AggregatorServiceGrpc;
@@ -35,16 +31,16 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
   private final NodeContext context;
   private final Worker worker;
   private final BooleanSupplier isReady;
-  private final AtomicInteger sessionCount = new AtomicInteger();
-  private final LongAdder weight = new LongAdder();
-  private final LongAdder evaluatedSessionCount = new LongAdder();
+  private final OpenAttempts attempts;
   private final LoadReporter loadReporter = new LoadReporter(this::getLoad);
 
-  public SessionService(NodeContext context, Worker worker, BooleanSupplier isReady) {
+  public SessionService(
+      NodeContext context, Worker worker, OpenAttempts attempts, BooleanSupplier isReady) {
+    this.attempts = attempts;
     this.context = context;
     this.worker = worker;
     this.isReady = isReady;
-    context.metrics().gauge("ruvale.aggregator.sessions", sessionCount);
+    context.metrics().gauge("ruvale.aggregator.sessions", attempts, OpenAttempts::countAttempts);
     context
         .metrics()
         .gauge(
@@ -65,98 +61,56 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
   }
 
   @Override
-  public StreamObserver<AggregatorEvaluateRequest> evaluate(
-      StreamObserver<AggregatorEvaluateResponse> responses) {
-    GatewayCall call = new GatewayCall(responses, GatewayCall.HEARTBEAT_TIMEOUT);
-    CompletableFuture<Void> cancellation = new CompletableFuture<>();
-    ((ServerCallStreamObserver<?>) responses).setOnCancelHandler(() -> cancellation.complete(null));
+  public StreamObserver<AggregatorCommand> evaluate(StreamObserver<AggregatorEvent> events) {
+    GatewayCall call = new GatewayCall(events, GatewayCall.HEARTBEAT_TIMEOUT);
+    ((ServerCallStreamObserver<?>) events).setOnCancelHandler(() -> call.close(Status.CANCELLED));
+    // The call's timer outlives it, and must not retain the attempt's shares.
+    AtomicReference<@Nullable QueryAttempt> openAttempt = new AtomicReference<>();
     return new StreamObserver<>() {
-      private boolean hasRequest;
-
       @Override
-      public void onNext(AggregatorEvaluateRequest request) {
+      public void onNext(AggregatorCommand command) {
+        call.restartTimeout();
         try {
-          if (!hasRequest) {
-            hasRequest = true;
-            startSession(request, call, cancellation);
-          } else {
-            call.restartTimeout();
+          QueryAttempt attempt = openAttempt.get();
+          if (attempt != null) {
+            attempt.handleCommand(command);
+          } else if (!call.getEnd().isDone()) {
+            Assignment.checkRequest(command.hasOpen(), "the first command must open an attempt");
+            attempt = new QueryAttempt(context, worker, command.getOpen(), call);
+            openAttempt.set(attempt);
+            var _ = call.getEnd().thenRun(() -> openAttempt.set(null));
+            attempts.addAttempt(command.getOpen().getAttemptId(), attempt);
           }
         } catch (StatusRuntimeException e) {
-          responses.onError(e);
-        } catch (SessionFailure e) {
-          call.sendFailure(e);
+          call.close(e.getStatus());
         }
       }
 
       @Override
       public void onError(Throwable error) {
-        cancellation.complete(null);
+        call.close(Status.CANCELLED);
       }
 
       @Override
       public void onCompleted() {
-        call.announceDebit();
+        call.close(Status.OK);
       }
     };
-  }
-
-  private void startSession(
-      AggregatorEvaluateRequest request, GatewayCall call, CompletableFuture<Void> cancellation) {
-    Assignment assignment = Assignment.create(request, context.self(), context.network());
-    SessionLinks links =
-        worker.network().openSession(request.getSessionId(), assignment.listAllPeers());
-    sessionCount.incrementAndGet();
-    weight.add(request.getWeight());
-    var _ =
-        cancellation.thenRun(() -> {
-          if (!call.getOutcome().isDone()) {
-            var _ = links.abort(new SessionFailure(Kind.TRANSIENT, "The gateway cancelled"));
-          }
-        });
-    var _ =
-        call.getOutcome()
-            .thenAccept(succeeded -> {
-              sessionCount.decrementAndGet();
-              weight.add(-request.getWeight());
-              evaluatedSessionCount.add(succeeded ? 1 : 0);
-            });
-    Thread.startVirtualThread(() -> runSession(request, assignment, links, call));
   }
 
   private AggregatorLoad getLoad() {
     return AggregatorLoad.newBuilder()
         .setReady(isReady.getAsBoolean())
-        .setWeight(weight.sum())
+        .setWeight(worker.load().getWeight())
         .setSlotCount(
             SLOT_COUNT_STEP
                 * Math.ceilDiv(worker.taskLoader().layouts().countLatestSlots(), SLOT_COUNT_STEP))
         .setCold(isCold())
-        .setRoundCount(worker.roundMeter().countRounds())
-        .setLaneNanos(worker.roundMeter().sumLaneNanos())
-        .setSentBytes(worker.network().countSentBytes())
         .build();
   }
 
   private boolean isCold() {
-    return evaluatedSessionCount.sum() < WARM_SESSION_COUNT
+    return worker.load().countEvaluations() < WARM_SESSION_COUNT
         && worker.taskLoader().layouts().countLatestSlots() >= LARGE_LAYOUT_SLOT_COUNT;
-  }
-
-  private void runSession(
-      AggregatorEvaluateRequest request,
-      Assignment assignment,
-      SessionLinks links,
-      GatewayCall call) {
-    PhaseTimer timer = new PhaseTimer(worker.metrics(), request.getQueryId());
-    try {
-      Task task = worker.taskLoader().loadTask(request, assignment.shard(), links);
-      new Session(worker, assignment, links, task, timer).run(call);
-    } catch (RuntimeException | Error e) {
-      timer.endPhase(Span.FAILED_PHASE);
-      call.sendFailure(links.abort(worker.handleFailure(e)));
-    } finally {
-      links.close();
-    }
   }
 }

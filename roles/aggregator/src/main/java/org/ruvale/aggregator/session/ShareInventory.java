@@ -40,7 +40,7 @@ final class ShareInventory {
     for (Derivation derivation : derivations) {
       itemDigests.add(Hashing.sha256().hashString("derivation " + derivation.getKey(), UTF_8));
     }
-    itemDigests.replaceAll(item -> addAbsentSites(item, task.epoch()));
+    itemDigests.replaceAll(item -> addAbsentSites(item, task.query().epoch()));
     for (Slice slice : task.listSlices()) {
       firstIndexBySlice.put(slice, keys.size());
       itemDigests.forEach(

@@ -2,6 +2,7 @@ package org.ruvale.aggregator.session;
 
 import com.google.common.base.Throwables;
 import java.nio.file.NoSuchFileException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -25,11 +26,12 @@ import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.InvalidQueryException;
 import org.ruvale.wire.AggregatorEvaluateRequest;
 import org.ruvale.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.AggregatorLease;
 import org.ruvale.wire.ControlEpoch;
 
-/** Turns a gateway's request into a task. It trusts the gateway for nothing but the query text. */
+/** Loads a query and its leases. It trusts the gateway for nothing but the query text. */
 public record TaskLoader(NodeContext context, ControlClient control, LayoutCache layouts) {
-  Task loadTask(AggregatorEvaluateRequest request, Shard shard, SessionLinks links) {
+  LoadedQuery loadQuery(AggregatorEvaluateRequest request) {
     NetworkConfig network = context.network();
     Optional<String> differentColumn =
         network
@@ -60,14 +62,20 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
             "Site " + site + " has lost rows of epoch " + epoch.getNumber());
       }
     }
-    ShardLayout shardLayout = loadShard(epoch, shard, links);
-    if (shardLayout.layout().getPersonCount() > query.plan().maxPersonCount()) {
+    int partyIndex = network.aggregatorOperators().indexOf(context.self().organization());
+    return LoadedQuery.create(request, query, epoch, network, partyIndex);
+  }
+
+  Task loadTask(LoadedQuery query, AggregatorLease lease, SessionLinks links) {
+    Shard home = new Shard(BitSet.valueOf(lease.getHomeTasks().toByteArray()));
+    ShardLayout layout = loadShard(query.epoch(), home, links);
+    if (layout.layout().getPersonCount() > query.plan().maxPersonCount()) {
       throw new SessionFailure(
           Kind.INVALID_QUERY,
           "The query's sums can overflow with more than %d persons; narrow its min and max"
               .formatted(query.plan().maxPersonCount()));
     }
-    return Task.create(request, query, epoch, shardLayout, network);
+    return Task.create(query, layout, new Shard(BitSet.valueOf(lease.getTasks().toByteArray())));
   }
 
   /** A refusal ends a paid query, so a linearizable read confirms the watched state's. */

@@ -3,9 +3,9 @@ package org.ruvale.aggregator.session;
 import com.google.crypto.tink.util.SecretBytes;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
+import org.ruvale.aggregator.column.RowShareStore;
 import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.link.LinkNetwork;
-import org.ruvale.aggregator.link.RoundMeter;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.schedule.Scheduler;
 import org.ruvale.mpc.party.CorruptShareException;
@@ -25,12 +25,12 @@ public record Worker(
     LinkNetwork network,
     TaskLoader taskLoader,
     Scheduler scheduler,
-    RoundMeter roundMeter,
     ContributionSource contributions,
-    RowForwarding rowForwarding,
+    RowShareStore rowStore,
+    RowClient rowClient,
     SliceShareCache sliceCache,
     CachePolicy cachePolicy,
-    BatchCheckpoints checkpoints,
+    WorkerLoad load,
     DebitVerifier debitVerifier,
     Executor computeThreads,
     SecretBytes noiseKey,
@@ -49,8 +49,12 @@ public record Worker(
     if (error instanceof CorruptShareException) {
       metrics.counter("ruvale.aggregator.corrupt.shares").increment();
       sliceCache.clear();
-      checkpoints.removeCheckpoints();
     }
-    return SessionFailure.forWorker(name, "failed with " + error.getClass().getSimpleName());
+    SessionFailure failure =
+        SessionFailure.forWorker(name, "failed with " + error.getClass().getSimpleName());
+    return new SessionFailure(
+        failure.getFailure().toBuilder()
+            .setIsCorrupt(error instanceof CorruptShareException)
+            .build());
   }
 }

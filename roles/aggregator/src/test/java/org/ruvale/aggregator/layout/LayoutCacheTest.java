@@ -112,7 +112,7 @@ class LayoutCacheTest {
             }
           };
       LayoutCache cache = new LayoutCache(new LayoutReader(source), 8192, Runnable::run);
-      Shard shard = Shard.createHome(5, position);
+      Shard shard = TestShards.createShard(5, position);
       cache.loadLatest(epoch, shard);
       assertThat(cache.countIndexedSlots()).isBetween(360_000L, 440_000L);
       assertThat(readBytes.get())

@@ -46,7 +46,7 @@ public class PermutationTest {
     for (boolean isPacked : List.of(false, true)) {
       List<List<Integer>> actualPersons = new ArrayList<>();
       for (int position = 0; position < 3; position++) {
-        ShardLayout shard = layout.loadShard(Shard.createHome(3, position));
+        ShardLayout shard = layout.loadShard(TestShards.createShard(3, position));
         var permutation =
             new Permutation(
                 shard.chunks().stream().flatMap(chunk -> chunk.slices().stream()).toList(),
@@ -63,8 +63,7 @@ public class PermutationTest {
   @Test
   void detectsAPlaneThatChangesOnItsWay() throws IOException {
     ShardLayout shard =
-        createLayout(List.of(createSegment(0, 9_000, new Random(1))), 4_096)
-            .loadShard(Shard.createHome(1, 0));
+        createLayout(List.of(createSegment(0, 9_000, new Random(1))), 4_096).loadShard(Shard.WHOLE);
     List<SourceChunk> chunks = new ArrayList<>(createChunks(2));
     SourceChunk chunk = chunks.getFirst();
     AtomicInteger readCount = new AtomicInteger();
@@ -86,7 +85,7 @@ public class PermutationTest {
     Random random = new Random(5);
     List<Slice> slices =
         createLayout(List.of(createSegment(0, 900, random), createSegment(1, 900, random)), 256)
-            .loadShard(Shard.createHome(1, 0))
+            .loadShard(Shard.WHOLE)
             .chunks()
             .stream()
             .flatMap(chunk -> chunk.slices().stream())
@@ -108,7 +107,7 @@ public class PermutationTest {
 
   public static List<Chunk> createLayoutChunks() throws IOException {
     return createLayout(List.of(createSegment(0, 20, new Random(1))), 64)
-        .loadShard(Shard.createHome(1, 0))
+        .loadShard(Shard.WHOLE)
         .chunks();
   }
 

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.base.Ticker;
 import com.google.common.hash.HashCode;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Phaser;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,40 +40,47 @@ class SchedulingTest {
 
   @Test
   void cheapQueryPassesExpensiveOneOnlyWhileThatIsRecent() {
-    long expensive = queue.enqueue("a", QUERY_BYTES, false).orElseThrow().getPriority();
+    long expensive =
+        queue.enqueue("a", QUERY_BYTES, false, Duration.ZERO).orElseThrow().getPriority();
     long cheap = QUERY_BYTES / 20;
-    assertThat(queue.enqueue("b", cheap, false).orElseThrow().getPriority()).isLessThan(expensive);
+    assertThat(queue.enqueue("b", cheap, false, Duration.ZERO).orElseThrow().getPriority())
+        .isLessThan(expensive);
     clock.set(11 * SECOND.toNanos());
-    assertThat(queue.enqueue("c", cheap, false).orElseThrow().getPriority())
+    assertThat(queue.enqueue("c", cheap, false, Duration.ZERO).orElseThrow().getPriority())
         .isGreaterThan(expensive);
   }
 
   @Test
   void similarQueriesAndAProjectsLaterOnesKeepTheOrderOfArrival() {
-    long first = queue.enqueue("a", 2 * QUERY_BYTES, false).orElseThrow().getPriority();
+    long first =
+        queue.enqueue("a", 2 * QUERY_BYTES, false, Duration.ZERO).orElseThrow().getPriority();
     clock.set(1);
-    assertThat(queue.enqueue("b", QUERY_BYTES, false).orElseThrow().getPriority())
+    assertThat(queue.enqueue("b", QUERY_BYTES, false, Duration.ZERO).orElseThrow().getPriority())
         .isGreaterThan(first);
-    assertThat(queue.enqueue("b", 1, false).orElseThrow().getPriority()).isGreaterThan(first);
+    assertThat(queue.enqueue("b", 1, false, Duration.ZERO).orElseThrow().getPriority())
+        .isGreaterThan(first);
   }
 
   @Test
   void floodingProjectIsRefusedWhileAnotherIsServedEarly() {
-    FairQueue.Ticket first = queue.enqueue("flood", QUERY_BYTES, false).orElseThrow();
+    FairQueue.Ticket first =
+        queue.enqueue("flood", QUERY_BYTES, false, Duration.ZERO).orElseThrow();
     for (int i = 0; i < 5; i++) {
-      assertThat(queue.enqueue("flood", QUERY_BYTES, false)).isPresent();
+      assertThat(queue.enqueue("flood", QUERY_BYTES, false, Duration.ZERO)).isPresent();
     }
-    assertThat(queue.enqueue("flood", QUERY_BYTES, false)).isEmpty();
-    assertThat(queue.enqueue("other", QUERY_BYTES, false).orElseThrow().getPriority())
+    assertThat(queue.enqueue("flood", QUERY_BYTES, false, Duration.ZERO)).isEmpty();
+    assertThat(
+            queue.enqueue("other", QUERY_BYTES, false, Duration.ZERO).orElseThrow().getPriority())
         .isEqualTo(first.getPriority());
   }
 
   @Test
   void backgroundQueryYieldsToLaterQueriesOfOtherProjects() {
-    FairQueue.Ticket sweep = queue.enqueue("sweep", QUERY_BYTES, true).orElseThrow();
+    FairQueue.Ticket sweep = queue.enqueue("sweep", QUERY_BYTES, true, Duration.ZERO).orElseThrow();
     clock.set(10 * SECOND.toNanos());
     assertThat(queue.hasOtherForegroundQuery("sweep")).isFalse();
-    FairQueue.Ticket other = queue.enqueue("other", QUERY_BYTES, false).orElseThrow();
+    FairQueue.Ticket other =
+        queue.enqueue("other", QUERY_BYTES, false, Duration.ZERO).orElseThrow();
 
     assertThat(other.getPriority()).isLessThan(sweep.getPriority());
     assertThat(queue.hasOtherForegroundQuery("sweep")).isTrue();
@@ -79,9 +89,10 @@ class SchedulingTest {
   @Test
   void finishedQueriesLeaveNoBacklog() {
     for (int i = 0; i < 200; i++) {
-      queue.enqueue("a", QUERY_BYTES, false).orElseThrow().close();
+      queue.enqueue("a", QUERY_BYTES, false, Duration.ZERO).orElseThrow().close();
     }
-    assertThat(queue.enqueue("a", QUERY_BYTES, false).orElseThrow().getPriority()).isZero();
+    assertThat(queue.enqueue("a", QUERY_BYTES, false, Duration.ZERO).orElseThrow().getPriority())
+        .isZero();
   }
 
   @Test
@@ -107,28 +118,67 @@ class SchedulingTest {
   void shardsThatWaitForEachOthersInputsDoNotDeadlock() {
     List<PrioritySemaphore> memories =
         List.of(new PrioritySemaphore(1), new PrioritySemaphore(1), new PrioritySemaphore(1));
+    List<MemoryWaiters> waiters = Stream.generate(MemoryWaiters::new).limit(3).toList();
     List<CompletableFuture<Void>> sessions = new ArrayList<>();
     for (int queryIndex = 0; queryIndex < 100; queryIndex++) {
-      Phaser debit = new Phaser(memories.size());
-      CompletableFuture<Boolean> previousAdmitted = CompletableFuture.completedFuture(true);
-      for (PrioritySemaphore memory : memories) {
-        long priority = memories.indexOf(memory) == 1 ? -queryIndex : queryIndex;
-        CompletableFuture<Boolean> admitted = new CompletableFuture<>();
-        ShardOrder order = new ShardOrder(previousAdmitted::join, () -> admitted.complete(true));
+      Debit debit = new Debit(memories.size());
+      QueryAge age = new QueryAge(queryIndex, 0);
+      for (int shard = 0; shard < memories.size(); shard++) {
+        long priority = shard == 1 ? -queryIndex : queryIndex;
+        PrioritySemaphore memory = memories.get(shard);
+        MemoryWaiters shardWaiters = waiters.get(shard);
         sessions.add(
             CompletableFuture.runAsync(
-                () -> {
-                  try (var _ = order.admitShard(() -> acquirePermit(memory, priority))) {
-                    debit.arriveAndAwaitAdvance();
-                  }
-                },
+                () -> runLease(memory, shardWaiters, priority, age, debit),
                 Thread::startVirtualThread));
-        previousAdmitted = admitted;
       }
     }
 
     assertThat(CompletableFuture.allOf(sessions.toArray(CompletableFuture[]::new)))
         .succeedsWithin(Duration.ofSeconds(9));
+  }
+
+  @Test
+  void leaseIsAdmittedBesideAnotherOfItsQueryAndOnlyAnOlderQueryMakesThatOneYield() {
+    MemoryWaiters waiters = new MemoryWaiters();
+    QueryAge holder = QueryAge.create(20_000, false, 1);
+    MemoryWaiters.Waiter sibling = waiters.addWaiter(holder);
+    MemoryWaiters.Waiter background = waiters.addWaiter(QueryAge.create(10_000, true, 2));
+
+    assertThat(waiters.mustYield(holder)).isFalse();
+    assertThat(sibling.getForcedAdmission()).isDone();
+    assertThat(background.getForcedAdmission()).isNotDone();
+    try (var _ = waiters.addWaiter(QueryAge.create(19_999, false, 3))) {
+      assertThat(waiters.mustYield(holder)).isTrue();
+    }
+    assertThat(waiters.mustYield(holder)).isFalse();
+  }
+
+  /** Is committed once all shards of a query hold their memory at the same time. */
+  private record Debit(AtomicInteger missingCount, CountDownLatch committed) {
+    Debit(int shardCount) {
+      this(new AtomicInteger(shardCount), new CountDownLatch(1));
+    }
+  }
+
+  /** Repeats a lease until it is debited, as the gateway does after it has yielded. */
+  private static void runLease(
+      PrioritySemaphore memory, MemoryWaiters waiters, long priority, QueryAge age, Debit debit) {
+    while (debit.committed().getCount() > 0) {
+      MemoryWaiters.Waiter waiter = waiters.addWaiter(age);
+      try (var _ = acquirePermit(memory, priority)) {
+        waiter.close();
+        if (debit.missingCount().decrementAndGet() == 0) {
+          debit.committed().countDown();
+        }
+        while (!Uninterruptibles.awaitUninterruptibly(debit.committed(), Duration.ofMillis(1))) {
+          if (waiters.mustYield(age)) {
+            debit.missingCount().incrementAndGet();
+            break;
+          }
+        }
+      }
+    }
   }
 
   @Test

@@ -4,17 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.ruvale.wire.AggregatorEvaluateResponse;
+import org.ruvale.wire.AggregatorEvent;
 
 class GatewayCallTest {
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final class DiscardingObserver
-      implements StreamObserver<AggregatorEvaluateResponse> {
+  private static final class DiscardingObserver implements StreamObserver<AggregatorEvent> {
     @Override
-    public void onNext(AggregatorEvaluateResponse response) {}
+    public void onNext(AggregatorEvent event) {}
 
     @Override
     public void onError(Throwable error) {}
@@ -24,18 +22,15 @@ class GatewayCallTest {
   }
 
   @Test
-  void waitsForTheDebitExactlyWhileHeartbeatsArrive() throws InterruptedException {
+  void staysOpenExactlyWhileHeartbeatsArrive() throws InterruptedException {
     GatewayCall call = new GatewayCall(new DiscardingObserver(), HEARTBEAT_TIMEOUT);
-    CompletableFuture<Void> debit = call.requestDebit();
-    for (int heartbeat = 0; heartbeat < 30; heartbeat++) {
-      Thread.sleep(HEARTBEAT_TIMEOUT.dividedBy(20));
-      call.restartTimeout();
-    }
-    assertThat(debit).isNotDone();
 
-    assertThat(debit)
-        .failsWithin(HEARTBEAT_TIMEOUT.multipliedBy(10))
-        .withThrowableThat()
-        .withMessageContaining("has not committed the debit");
+    for (int heartbeat = 0; heartbeat < 30; heartbeat++) {
+      call.restartTimeout();
+      Thread.sleep(HEARTBEAT_TIMEOUT.dividedBy(20));
+    }
+
+    assertThat(call.getEnd()).isNotDone();
+    assertThat(call.getEnd()).succeedsWithin(HEARTBEAT_TIMEOUT.multipliedBy(10)).isEqualTo(false);
   }
 }

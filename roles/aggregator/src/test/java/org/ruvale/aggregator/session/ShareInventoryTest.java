@@ -45,17 +45,12 @@ class ShareInventoryTest {
     return new ShareInventory(
         cache,
         new Task(
-            null,
-            null,
-            epoch.build(),
+            new LoadedQuery(
+                null, null, epoch.build(), null, null, columns, null, new BitSet(), null),
             chunks,
             null,
             1,
             64,
-            null,
-            columns,
-            null,
-            new BitSet(),
             null),
         List.of());
   }

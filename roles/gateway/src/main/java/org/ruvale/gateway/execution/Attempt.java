@@ -1,202 +1,311 @@
 package org.ruvale.gateway.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.config.NodeDescriptor;
-import org.ruvale.rpc.RpcChannels;
+import org.ruvale.node.NodeContext;
+import org.ruvale.scheduling.Lease;
+import org.ruvale.scheduling.QuerySchedule;
+import org.ruvale.scheduling.TripleGroup;
+import org.ruvale.scheduling.TripleLoads;
+import org.ruvale.wire.AggregatorCommand;
 import org.ruvale.wire.AggregatorEvaluateRequest;
+import org.ruvale.wire.AggregatorEvent;
 import org.ruvale.wire.AggregatorFailure;
-import org.ruvale.wire.AggregatorOutput;
-import org.ruvale.wire.AggregatorShard;
+import org.ruvale.wire.AggregatorFailure.Kind;
 
-/** One run of a query on fixed triples, under a fresh session id. */
+/**
+ * Runs a {@link QuerySchedule} on the workers. A worker's fault repeats its tasks on other triples.
+ * The attempt itself fails only if none is left, or for a cause that no other triple would avoid.
+ */
 final class Attempt {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** The attempt has failed; another one may succeed. */
-  static final class FailedException extends Exception {
-    private static final long serialVersionUID = 1L;
-    private final AggregatorFailure failure;
-
-    FailedException(AggregatorFailure failure) {
-      super(failure.getMessage());
-      this.failure = failure;
-    }
-
-    FailedException(NodeDescriptor worker, String reason) {
-      this(
-          AggregatorFailure.newBuilder()
-              .setWorker(worker.name())
-              .setMessage(worker.name() + ": " + reason)
-              .build());
-    }
-
-    AggregatorFailure getFailure() {
-      return failure;
-    }
-  }
-
-  /** Is polled while an attempt waits, and ends it by throwing. */
-  @FunctionalInterface
-  interface Checkpoint {
-    void checkAttempt(Attempt attempt) throws FailedException;
-  }
-
-  private final RpcChannels channels;
-  private final TripleSelector selector;
-  private final List<Triple> triples;
-  private final int timeoutCount;
-  private final Checkpoint checkActive;
-  private final long sessionId = RANDOM.nextLong();
-  private final List<WorkerCall> calls = new ArrayList<>();
-  private final List<AggregatorShard> shards = new ArrayList<>();
-  private final int tripleCount;
-  private final Stopwatch sinceHeartbeat = Stopwatch.createStarted();
+  /** What the attempts of a gateway have in common. */
+  record Environment(
+      NodeContext context, WorkerMonitor monitor, TripleSelector selector, TripleLoads loads) {}
 
   /**
-   * Prepares an attempt.
+   * How one attempt runs.
    *
-   * @param halvingCounts how often the shard of each of {@code triples} is halved
+   * @param triples disjoint; only these get leases
+   * @param isEven see {@link QuerySchedule}
    * @param timeoutCount the heartbeat timeouts after which a worker is replaced
-   * @param checkActive is polled, and throws when the query has been cancelled or its deadline has
-   *     passed
    */
+  record Options(List<Triple> triples, boolean isEven, boolean background, int timeoutCount) {}
+
+  private final NodeContext context;
+  private final WorkerMonitor monitor;
+  private final TripleSelector selector;
+  private final Options options;
+  private final Consumer<AggregatorFailure> onWorkerFailure;
+  private final QuerySchedule schedule;
+  private final WorkerCalls calls;
+  private final Stopwatch age;
+  private final Map<String, Triple> triplesByName;
+  private final List<Grant> grants = new ArrayList<>();
+  private final Map<Long, Grant> liveGrantsById = new HashMap<>();
+  private final Set<Grant> weightedGrants = Sets.newIdentityHashSet();
+  private final Set<Triple> failedTriples = new HashSet<>();
+  private AggregatorFailure lastFailure = AggregatorFailure.getDefaultInstance();
+  private @Nullable Release release;
+  private boolean isDebited;
+
+  /** {@code onWorkerFailure} is told the cause each time that the attempt leaves a triple. */
   Attempt(
-      RpcChannels channels,
-      TripleSelector selector,
-      List<Triple> triples,
-      List<Integer> halvingCounts,
-      int timeoutCount,
-      Checkpoint checkActive) {
-    this.timeoutCount = timeoutCount;
-    this.channels = channels;
-    this.selector = selector;
-    this.triples = triples;
-    this.checkActive = checkActive;
-    List<NodeDescriptor> leaders = selector.listLeaders(triples);
-    tripleCount = leaders.size();
-    for (Triple triple : triples) {
-      shards.add(
-          AggregatorShard.newBuilder()
-              .setTriplePosition(leaders.indexOf(triple.workers().getFirst()))
-              .setHalvingCount(halvingCounts.get(shards.size()))
-              .addAllWorkers(triple.workers().stream().map(NodeDescriptor::name).toList())
-              .build());
-    }
+      Environment environment,
+      ExecutionRequest query,
+      Instant startedAt,
+      Options options,
+      Consumer<AggregatorFailure> onWorkerFailure) {
+    context = environment.context();
+    monitor = environment.monitor();
+    selector = environment.selector();
+    this.options = options;
+    this.onWorkerFailure = onWorkerFailure;
+    age = Stopwatch.createStarted(context.ticker());
+    triplesByName = Maps.uniqueIndex(options.triples(), Triple::getName);
+    schedule = new QuerySchedule(environment.loads(), query.getRelativePrice(), options.isEven());
+    calls =
+        new WorkerCalls(
+            context.channels(),
+            AggregatorEvaluateRequest.newBuilder()
+                .setProject(query.project())
+                .setQueryId(query.queryId().text())
+                .setQuery(query.canonicalQuery())
+                .setAdmittedPlan(query.admittedPlan())
+                .setEpoch(query.epoch().value())
+                .setAttemptId(RANDOM.nextLong())
+                .setBackground(options.background())
+                .setStartMillis(startedAt.toEpochMilli())
+                .setTicket(query.ticket())
+                .build());
   }
 
   /**
    * Returns the query's output.
    *
-   * @param executionId equal for attempts that may reuse each other's batches, or 0
-   * @param awaitDebit blocks after all workers have their inputs, before they open anything
+   * @param awaitDebit blocks once all tasks have their inputs, before any worker opens anything
+   * @param checkActive is polled, and throws when the query is cancelled or past its deadline
    */
-  long[] run(ExecutionRequest query, long executionId, boolean background, Runnable awaitDebit)
-      throws FailedException {
-    AggregatorEvaluateRequest request =
-        AggregatorEvaluateRequest.newBuilder()
-            .setProject(query.project())
-            .setQueryId(query.queryId().text())
-            .setQuery(query.canonicalQuery())
-            .setAdmittedPlan(query.admittedPlan())
-            .setEpoch(query.epoch().value())
-            .addAllShards(shards)
-            .setTripleCount(tripleCount)
-            .setSessionId(sessionId)
-            .setExecutionId(executionId)
-            .setWeight(query.getPrice())
-            .setBackground(background)
-            .setTicket(query.ticket())
-            .build();
+  long[] run(Runnable awaitDebit, Runnable checkActive) throws AttemptFailedException {
     try {
-      for (Triple triple : triples) {
-        for (NodeDescriptor worker : triple.workers()) {
-          calls.add(new WorkerCall(worker, channels.getChannel(worker), request));
+      while (true) {
+        if (!isDebited && schedule.isFetched()) {
+          awaitDebit.run();
+          isDebited = true;
+          calls.announceDebit();
+          schedule.recordDebit(getSeconds());
         }
+        revokeLeases();
+        grantLeases();
+        updateRelease();
+        for (WorkerCalls.Event event : calls.awaitEvents(POLL_INTERVAL)) {
+          Optional<long[]> output = handleEvent(event);
+          if (output.isPresent()) {
+            // The output can overtake the reports of the leases that it includes.
+            schedule.listWinners().forEach(lease -> schedule.recordEvaluated(lease, getSeconds()));
+            revokeLeases();
+            calls.close();
+            return output.get();
+          }
+        }
+        checkActive.run();
+        checkHeartbeats();
       }
-      awaitCalls(call -> call.fetched, this::sendHeartbeats);
-      awaitDebit.run();
-      calls.forEach(WorkerCall::announceDebit);
-      awaitCalls(call -> call.output, () -> {});
-      int operatorCount = triples.getFirst().workers().size();
-      return reconstructOutput(
-          calls.stream().limit(operatorCount).map(call -> call.output.resultNow()).toList());
     } finally {
-      calls.forEach(WorkerCall::cancel);
+      calls.cancel();
+      schedule.close(getSeconds());
+      List.copyOf(weightedGrants).forEach(this::removeWeight);
     }
   }
 
-  List<Triple> listUnfinishedTriples() {
-    return IntStream.range(0, triples.size())
-        .filter(shard -> !getLeaderCall(shard).output.isDone())
-        .mapToObj(triples::get)
-        .toList();
+  /** Returns the triples that have had a lease. */
+  List<Triple> listLeasedTriples() {
+    return grants.stream().map(Grant::triple).distinct().toList();
   }
 
-  private WorkerCall getLeaderCall(int shardIndex) {
-    return calls.get(shardIndex * calls.size() / triples.size());
+  /** Returns the triples that the attempt has left after a fault of one of their workers. */
+  Set<Triple> getFailedTriples() {
+    return failedTriples;
   }
 
-  /** Combines the operators' shares, in party order, if both copies of each share are equal. */
-  static long[] reconstructOutput(List<AggregatorOutput> shares) throws FailedException {
-    long[] output = new long[shares.getFirst().getOwnShareCount()];
-    for (int party = 0; party < shares.size(); party++) {
-      List<Long> share = shares.get(party).getOwnShareList();
-      if (share.size() != output.length
-          || !share.equals(shares.get((party + 1) % shares.size()).getPreviousShareList())) {
-        throw new FailedException(
-            AggregatorFailure.newBuilder()
-                .setMessage("Two operators sent different copies of an output share")
-                .build());
+  private void revokeLeases() {
+    for (Lease lease : schedule.takeRevokedLeases()) {
+      Grant grant = getGrant(lease);
+      liveGrantsById.remove(grant.id());
+      removeWeight(grant);
+      revokeSession(grant.id(), grant.triple().workers());
+    }
+  }
+
+  private void grantLeases() {
+    boolean isFirst = grants.isEmpty();
+    for (Lease lease : schedule.grantLeases(this::listGroups, getSeconds())) {
+      Grant grant = new Grant(RANDOM.nextLong(), lease, x -> requireNonNull(triplesByName.get(x)));
+      grants.add(grant);
+      liveGrantsById.put(grant.id(), grant);
+      weightedGrants.add(grant);
+      AggregatorCommand command = grant.createCommand(age.elapsed());
+      for (NodeDescriptor worker : grant.triple().workers()) {
+        monitor.addWeight(worker, grant.getWeight());
+        calls.sendCommand(worker, command);
       }
-      Arrays.setAll(output, i -> output[i] ^ share.get(i));
-    }
-    return output;
-  }
-
-  private void sendHeartbeats() {
-    if (sinceHeartbeat.elapsed().compareTo(HEARTBEAT_INTERVAL) >= 0) {
-      sinceHeartbeat.reset().start();
-      calls.forEach(WorkerCall::sendHeartbeat);
+      grant.rowOwners().forEach(owner -> owner.workers().forEach(calls::openCall));
+      String cause = isFirst ? "first" : schedule.isHedge(lease) ? "hedge" : "retry";
+      context.metrics().counter("ruvale.gateway.leases", "cause", cause).increment();
     }
   }
 
-  /** Waits for one step of all calls, and throws at the first failure of any. */
-  private void awaitCalls(Function<WorkerCall, CompletableFuture<?>> step, Runnable onPoll)
-      throws FailedException {
-    Semaphore completions = new Semaphore(0);
-    for (WorkerCall call : calls) {
-      var _ = step.apply(call).whenComplete((_, _) -> completions.release());
+  private List<TripleGroup> listGroups() {
+    return selector.formGroups(
+        options.triples().stream().filter(triple -> !failedTriples.contains(triple)).toList());
+  }
+
+  /** Names the expected winners before they finish, so that naming them adds no round trip. */
+  private void updateRelease() throws AttemptFailedException {
+    List<Lease> winners = schedule.listWinners();
+    if (winners.isEmpty()) {
+      throw new AttemptFailedException(lastFailure);
     }
-    while (true) {
-      var _ = Uninterruptibles.tryAcquireUninterruptibly(completions, POLL_INTERVAL);
-      boolean complete = calls.stream().map(step).allMatch(Future::isDone);
-      for (WorkerCall call : calls) {
-        if (call.output.isCompletedExceptionally()) {
-          throw (FailedException) call.output.exceptionNow();
+    if (release == null || !release.hasWinners(winners)) {
+      revokeRelease();
+      Release next = new Release(RANDOM.nextLong(), winners, this::getGrant);
+      AggregatorCommand command = next.createCommand();
+      next.listWorkers().forEach(worker -> calls.sendCommand(worker, command));
+      release = next;
+    }
+  }
+
+  /** Ignores the events of revoked leases and releases. */
+  private Optional<long[]> handleEvent(WorkerCalls.Event event) throws AttemptFailedException {
+    AggregatorEvent message = event.message();
+    Grant grant = liveGrantsById.get(message.getId());
+    boolean isOfRelease = release != null && release.getId() == message.getId();
+    if (message.hasFailure() && (grant != null || isOfRelease || message.getId() == 0)) {
+      handleFailure(
+          AggregatorFailure.newBuilder()
+              .setReportingWorker(event.worker().name())
+              .mergeFrom(message.getFailure())
+              .build(),
+          grant,
+          isOfRelease);
+    } else if (release != null && isOfRelease) {
+      return release.addShares(event.worker(), message.getOutput());
+    } else if (grant != null) {
+      Set<NodeDescriptor> workers =
+          message.hasFetched() ? grant.fetchedWorkers() : grant.evaluatedWorkers();
+      workers.add(event.worker());
+      if (workers.size() == grant.triple().workers().size()) {
+        if (message.hasFetched()) {
+          schedule.recordFetched(grant.lease(), getSeconds());
+        } else {
+          schedule.recordEvaluated(grant.lease(), getSeconds());
+          removeWeight(grant);
         }
       }
-      if (complete) {
-        return;
-      }
-      checkActive.checkAttempt(this);
-      onPoll.run();
-      var replaceable = selector.findReplaceableWorker(triples, timeoutCount);
-      if (replaceable.isPresent()) {
-        throw new FailedException(replaceable.get(), "does not answer");
+    }
+    return Optional.empty();
+  }
+
+  private void handleFailure(AggregatorFailure failure, @Nullable Grant grant, boolean isOfRelease)
+      throws AttemptFailedException {
+    if (grant != null) {
+      liveGrantsById.remove(grant.id());
+      schedule.recordFailure(grant.lease(), getSeconds());
+    } else if (isOfRelease) {
+      revokeRelease();
+    }
+    Kind kind = failure.getKind();
+    boolean isHedge = grant != null && schedule.isHedge(grant.lease());
+    if (kind == Kind.YIELDED || kind == Kind.REVOKED || (isHedge && kind != Kind.TRANSIENT)) {
+      return;
+    }
+    if (failure.getHasUnrelatedShares()) {
+      calls.dropRows();
+    }
+    Optional<NodeDescriptor> worker = findWorker(failure.getWorker());
+    // A corrupt sum can come from any of the winners.
+    if (kind != Kind.TRANSIENT || worker.isEmpty() || (isOfRelease && failure.getIsCorrupt())) {
+      throw new AttemptFailedException(failure);
+    }
+    NodeDescriptor reporting = findWorker(failure.getReportingWorker()).orElse(worker.get());
+    replaceWorker(selector.chooseFailedWorker(worker.get(), reporting), failure);
+  }
+
+  private void checkHeartbeats() {
+    for (NodeDescriptor worker : calls.listWorkers()) {
+      if (selector.isReplaceable(worker, options.timeoutCount())) {
+        replaceWorker(worker, WorkerCalls.createFailure(worker, "does not answer"));
       }
     }
+  }
+
+  /** Fails the leases that need {@code worker} for their sums or their rows. */
+  private void replaceWorker(NodeDescriptor worker, AggregatorFailure failure) {
+    for (Triple triple : options.triples()) {
+      if (triple.workers().contains(worker) && failedTriples.add(triple)) {
+        lastFailure = failure;
+        monitor.suspectWorker(worker);
+        onWorkerFailure.accept(failure);
+        for (Lease lease : schedule.listLiveLeases()) {
+          Grant grant = getGrant(lease);
+          if (grant.triple().equals(triple)
+              || (schedule.isFetching(lease) && grant.rowOwners().contains(triple))) {
+            liveGrantsById.remove(grant.id());
+            schedule.recordFailure(lease, getSeconds());
+          }
+        }
+      }
+    }
+  }
+
+  private void revokeRelease() {
+    if (release != null) {
+      revokeSession(release.getId(), release.listWorkers());
+      release = null;
+    }
+  }
+
+  private void revokeSession(long id, List<NodeDescriptor> workers) {
+    AggregatorCommand command = AggregatorCommand.newBuilder().setRevokedId(id).build();
+    workers.forEach(worker -> calls.sendCommand(worker, command));
+  }
+
+  private void removeWeight(Grant grant) {
+    if (weightedGrants.remove(grant)) {
+      grant.triple().workers().forEach(worker -> monitor.addWeight(worker, -grant.getWeight()));
+    }
+  }
+
+  private Optional<NodeDescriptor> findWorker(String name) {
+    return options.triples().stream()
+        .flatMap(triple -> triple.workers().stream())
+        .filter(worker -> worker.name().equals(name))
+        .findFirst();
+  }
+
+  private Grant getGrant(Lease lease) {
+    return grants.get(lease.index());
+  }
+
+  private double getSeconds() {
+    return context.ticker().read() / 1e9;
   }
 }

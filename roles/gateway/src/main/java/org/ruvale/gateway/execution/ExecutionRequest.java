@@ -49,7 +49,14 @@ public record ExecutionRequest(
     return Math.min(MAX_PRICE, FIXED_PRICE + weight);
   }
 
-  long getPrice() {
-    return computePrice(weight);
+  /**
+   * Returns a price in multiples of the cheapest query's, which is the scheduler's unit of cost.
+   */
+  static double computeRelativePrice(long weight) {
+    return (double) computePrice(weight) / FIXED_PRICE;
+  }
+
+  double getRelativePrice() {
+    return computeRelativePrice(weight);
   }
 }

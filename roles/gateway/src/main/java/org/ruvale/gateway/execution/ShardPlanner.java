@@ -1,59 +1,69 @@
 package org.ruvale.gateway.execution;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.ruvale.config.NodeDescriptor;
+import org.ruvale.scheduling.TaskPlacement;
+import org.ruvale.scheduling.TripleGroup;
 
 /**
- * Divides triples on separate hosts into groups, each of which evaluates a query in shards. A
- * triple's group follows from its position, so that a lost or slow triple moves only its own slices
- * and all other caches stay valid. See journal/decisions/growth.md.
+ * Divides the triples into groups, each of which can evaluate a query. A triple's group follows
+ * from its position, so a lost triple changes no other triple's caches. See
+ * journal/decisions/task-scheduling.md.
  *
- * @param leaders the first operator's workers, in the order of the network description
- * @param slotCount the size of the layout
+ * @param names of all triples, in the order of the network description
+ * @param neededShardCount the fewest triples whose caches hold the layout
  */
-record ShardPlanner(List<NodeDescriptor> leaders, long slotCount) {
-  /** The caches of a shard of this size fit a heap of 6 GB. */
+record ShardPlanner(List<String> names, int neededShardCount, int groupCount) {
+  /** The caches of this many slots fit a heap of 6 GB. */
   private static final long MAX_SHARD_SLOT_COUNT = 64_000_000;
 
-  /** A group has this many times the shards that it needs, so that it can lose triples. */
+  /** Each task has two homes in its group. */
   private static final int REDUNDANCY = 2;
 
-  /** Returns the fewest shards whose caches fit their workers. */
-  int countNeededShards() {
-    return (int) Math.max(1, Math.ceilDiv(slotCount, MAX_SHARD_SLOT_COUNT));
-  }
+  private static final LoadingCache<List<String>, TaskPlacement> PLACEMENTS =
+      CacheBuilder.newBuilder()
+          .expireAfterAccess(Duration.ofHours(1))
+          .build(CacheLoader.from(TaskPlacement::new));
 
   /**
-   * Returns the groups of the {@code usable} triples that have enough shards, or else one group of
-   * all of them.
+   * Shards add no resources to triples that share hosts, so each of those is a group.
+   *
+   * @param leaders the first operator's workers
+   * @param shardCount see {@link SchedulingSettings}
    */
-  List<List<Triple>> formGroups(List<Triple> usable) {
-    int groupCount = Math.max(1, leaders.size() / (REDUNDANCY * countNeededShards()));
-    List<List<Triple>> groups =
-        usable.stream()
-            .collect(
-                groupingBy(
-                    triple -> leaders.indexOf(triple.workers().getFirst()) % groupCount,
-                    TreeMap::new,
-                    toList()))
-            .values()
-            .stream()
-            .filter(group -> group.size() >= countNeededShards())
-            .toList();
-    return groups.isEmpty() && !usable.isEmpty() ? List.of(usable) : groups;
+  static ShardPlanner create(List<NodeDescriptor> leaders, long slotCount, int shardCount) {
+    List<String> names = leaders.stream().map(NodeDescriptor::name).toList();
+    if (shardCount == 0
+        && leaders.stream().map(NodeDescriptor::host).distinct().count() < leaders.size()) {
+      return new ShardPlanner(names, 1, names.size());
+    }
+    int neededCount = (int) Math.max(1, Math.ceilDiv(slotCount, MAX_SHARD_SLOT_COUNT));
+    int groupSize = shardCount > 0 ? shardCount : REDUNDANCY * neededCount;
+    return new ShardPlanner(
+        names, Math.min(neededCount, groupSize), Math.max(1, names.size() / groupSize));
   }
 
-  /**
-   * Returns the triples that are not {@code avoided}, or all of them if those are too few for the
-   * layout.
-   */
-  List<Triple> removeIfEnough(List<Triple> triples, Predicate<Triple> avoided) {
-    List<Triple> remaining = triples.stream().filter(avoided.negate()).toList();
-    return remaining.size() >= countNeededShards() ? remaining : triples;
+  /** Returns the groups that have enough {@code usable} triples, or else one group of all. */
+  List<TripleGroup> formGroups(List<String> usable) {
+    List<TripleGroup> groups = new ArrayList<>();
+    for (int group = 0; group < groupCount; group++) {
+      List<String> members =
+          IntStream.iterate(group, x -> x < names.size(), x -> x + groupCount)
+              .mapToObj(names::get)
+              .toList();
+      List<String> usableMembers = members.stream().filter(usable::contains).toList();
+      if (usableMembers.size() >= neededShardCount) {
+        groups.add(new TripleGroup(PLACEMENTS.getUnchecked(members), usableMembers));
+      }
+    }
+    return groups.isEmpty() && !usable.isEmpty()
+        ? List.of(new TripleGroup(PLACEMENTS.getUnchecked(names), usable))
+        : groups;
   }
 }

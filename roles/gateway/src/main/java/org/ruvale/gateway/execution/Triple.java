@@ -1,10 +1,12 @@
 package org.ruvale.gateway.execution;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.ruvale.config.NodeDescriptor;
+import org.ruvale.wire.AggregatorTriple;
 
 /** One worker of each operator, in party order. */
 record Triple(List<NodeDescriptor> workers) {
@@ -27,6 +29,17 @@ record Triple(List<NodeDescriptor> workers) {
     }
     triples.addAll(zipWorkers(unassigned));
     return triples;
+  }
+
+  /** Returns the name under which the triple is scheduled: that of its first worker. */
+  String getName() {
+    return workers.getFirst().name();
+  }
+
+  AggregatorTriple toMessage() {
+    return AggregatorTriple.newBuilder()
+        .addAllWorkers(Lists.transform(workers, NodeDescriptor::name))
+        .build();
   }
 
   boolean hasWorker(String name) {

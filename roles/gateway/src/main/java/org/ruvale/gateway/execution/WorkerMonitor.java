@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
+import org.ruvale.gateway.execution.WorkerStates.Health;
 import org.ruvale.node.FailureDetector;
 import org.ruvale.node.Loops;
 import org.ruvale.node.NodeContext;
@@ -27,14 +28,19 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
   /** Without a heartbeat for this long, a worker gets no new queries. */
   private static final Duration SELECTION_TIMEOUT = Duration.ofMillis(250);
 
-  /** The range of the timeout after which its running queries move to another triple. */
+  /** The range of the timeout after which its leases move to another triple. */
   private static final Duration MIN_TIMEOUT = Duration.ofMillis(450);
 
   private static final Duration MAX_TIMEOUT = Duration.ofSeconds(3);
 
+  /** The range of the time for which a failure makes other workers preferred. */
+  private static final Duration MIN_SUSPICION = Duration.ofSeconds(3);
+
+  private static final Duration MAX_SUSPICION = Duration.ofSeconds(48);
+
   private final class WorkerState {
     final FailureDetector detector = new FailureDetector(MIN_TIMEOUT, MAX_TIMEOUT, ticker);
-    final WorkerSpeed speed = new WorkerSpeed(ticker);
+
     final AtomicLong localWeight = new AtomicLong();
     volatile long otherWeight;
     volatile long slotCount;
@@ -43,6 +49,7 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
     volatile boolean ready;
     volatile boolean cold;
     volatile long suspectedUntilNanos = ticker.read();
+    volatile long suspicionNanos;
   }
 
   private final NodeContext context;
@@ -84,21 +91,8 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
   }
 
   @Override
-  public boolean isOnlyLate(NodeDescriptor worker) {
-    WorkerState state = getState(worker);
-    return getHealth(worker) == Health.LATE
-        && !state.cold
-        && ticker.read() - state.suspectedUntilNanos >= 0;
-  }
-
-  @Override
   public boolean hasTimedOut(NodeDescriptor worker, int timeoutCount) {
     return getState(worker).detector.hasTimedOut(timeoutCount);
-  }
-
-  @Override
-  public WorkerSpeed getSpeed(NodeDescriptor worker) {
-    return getState(worker).speed;
   }
 
   @Override
@@ -107,8 +101,17 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
     return state.localWeight.get() + state.otherWeight;
   }
 
-  @Override
-  public void addWeight(NodeDescriptor worker, long change) {
+  /** Returns the unfinished cost that other gateways have leased to a triple. */
+  double getOtherCost(String tripleName) {
+    return context
+        .network()
+        .findNode(tripleName)
+        .map(states::get)
+        .map(state -> (double) state.otherWeight / ExecutionRequest.FIXED_PRICE)
+        .orElse(0.0);
+  }
+
+  void addWeight(NodeDescriptor worker, long change) {
     getState(worker).localWeight.addAndGet(change);
   }
 
@@ -117,11 +120,18 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
     return getState(worker).slotCount;
   }
 
-  /** Makes other workers preferred to {@code worker} for {@code duration}. */
-  void suspectWorker(NodeDescriptor worker, Duration duration) {
+  /**
+   * Makes other workers preferred to {@code worker} for a time. That doubles while a running worker
+   * fails again soon after each suspicion, as one does that cannot reach another role.
+   */
+  synchronized void suspectWorker(NodeDescriptor worker) {
     WorkerState state = getState(worker);
-    state.suspectedUntilNanos =
-        Math.max(state.suspectedUntilNanos, ticker.read() + duration.toNanos());
+    long sinceSuspicionNanos = ticker.read() - state.suspectedUntilNanos;
+    if (sinceSuspicionNanos >= 0) {
+      long nanos = sinceSuspicionNanos < MIN_SUSPICION.toNanos() ? 2 * state.suspicionNanos : 0;
+      state.suspicionNanos = Math.clamp(nanos, MIN_SUSPICION.toNanos(), MAX_SUSPICION.toNanos());
+      state.suspectedUntilNanos = ticker.read() + state.suspicionNanos;
+    }
   }
 
   @Override
@@ -145,6 +155,7 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
         call.run(() -> readReports(worker, state));
       } catch (StatusRuntimeException e) {
         state.connected = false;
+        state.suspicionNanos = 0;
       }
       Uninterruptibles.sleepUninterruptibly(RECONNECT_DELAY);
     }
@@ -161,7 +172,7 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
       state.ready = load.getReady();
       state.cold = load.getCold();
       state.slotCount = load.getSlotCount();
-      state.speed.recordLoad(load);
+
       state.detector.recordHeartbeat();
       state.connected = true;
     }

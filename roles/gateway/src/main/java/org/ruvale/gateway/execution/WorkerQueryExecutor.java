@@ -7,41 +7,34 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.config.NodeDescriptor;
-import org.ruvale.config.Role;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.error.RefusedException;
 import org.ruvale.node.Backoff;
-import org.ruvale.node.Loops;
 import org.ruvale.node.NodeContext;
 import org.ruvale.scheduling.QueryQueue;
+import org.ruvale.scheduling.TripleLoads;
 import org.ruvale.wire.AggregatorFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs queries on the aggregator workers, and reruns them on another triple after a failure. A
- * query that waits for a site waits here, on a virtual thread, and holds nothing on the workers.
+ * Runs queries on the aggregator workers, and starts another attempt when one has failed as a
+ * whole. A query that waits for a site waits here, on a virtual thread, and holds nothing on the
+ * workers.
  */
 public final class WorkerQueryExecutor implements QueryExecutor {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerQueryExecutor.class);
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(1));
 
-  private static final Duration SUSPICION_DURATION = Duration.ofSeconds(3);
   private static final int MAX_TIMEOUT_COUNT = 16;
-  private static final long SAMPLE_INTERVAL_MILLIS = 100;
 
   /** A debit is never refunded, so its evaluation is worth finishing after the deadline. */
   private static final Duration DEBITED_GRACE = Duration.ofSeconds(10);
@@ -52,8 +45,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
   private final WorkerWarmer warmer;
   private final SiteOutages outages;
   private final QueryQueue queue;
-  private final ScheduledExecutorService speedSampler =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+  private final Attempt.Environment environment;
   private volatile boolean closed;
 
   public WorkerQueryExecutor(NodeContext context) {
@@ -61,27 +53,22 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     Ticker ticker = context.ticker();
     outages = new SiteOutages(ticker);
     monitor = new WorkerMonitor(context, ticker);
-    selector = new TripleSelector(monitor, ticker);
-    warmer = new WorkerWarmer(context.channels(), selector, ticker);
+    int shardCount = context.getSettings(SchedulingSettings.DEFAULT).shardCount();
+    selector = new TripleSelector(monitor, shardCount);
+    environment =
+        new Attempt.Environment(context, monitor, selector, new TripleLoads(monitor::getOtherCost));
+    warmer = new WorkerWarmer(environment);
     queue = new QueryQueue(selector::countGroups, ticker);
-    var _ =
-        speedSampler.scheduleWithFixedDelay(
-            Loops.continueOnFailure(selector::sampleSpeeds),
-            0,
-            SAMPLE_INTERVAL_MILLIS,
-            TimeUnit.MILLISECONDS);
     context
         .metrics()
         .gauge("ruvale.gateway.waiting.queries", queue, QueryQueue::countWaitingQueries);
-    context
-        .metrics()
-        .gauge("ruvale.gateway.excluded.triples", selector, TripleSelector::countExcludedTriples);
     context.metrics().gauge("ruvale.gateway.capacity", queue, QueryQueue::getCapacity);
   }
 
   @Override
   public Reservation reserveCapacity(String project, long weight, Duration timeout) {
-    return queue.reserveEntry(project, computeRelativePrice(weight), timeout)::close;
+    return queue.reserveEntry(project, ExecutionRequest.computeRelativePrice(weight), timeout)
+        ::close;
   }
 
   @Override
@@ -94,7 +81,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
   @Override
   public void close() {
     closed = true;
-    speedSampler.shutdown();
+
     warmer.close();
     monitor.close();
   }
@@ -103,7 +90,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
   private final class RetryingExecution implements Execution {
     private final ExecutionRequest request;
     private final boolean alreadyDebited;
-    private final long executionId = ThreadLocalRandom.current().nextLong();
+    private final Instant startedAt = context.clock().instant();
     private final CompletableFuture<Void> inputsReady = new CompletableFuture<>();
     private final CompletableFuture<Void> debitCommitted = new CompletableFuture<>();
     private final CompletableFuture<long[]> result = new CompletableFuture<>();
@@ -118,12 +105,13 @@ public final class WorkerQueryExecutor implements QueryExecutor {
      */
     private int timeoutCount = 1;
 
+    /** Whether a division by speed has exceeded a worker's memory. */
+    private boolean isEven;
+
     RetryingExecution(ExecutionRequest request, boolean alreadyDebited) {
       this.request = request;
       this.alreadyDebited = alreadyDebited;
-      entry =
-          queue.addEntry(
-              request.project(), computeRelativePrice(request.weight()), getRemainingTime());
+      entry = queue.addEntry(request.project(), request.getRelativePrice(), getRemainingTime());
     }
 
     @Override
@@ -165,19 +153,22 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       for (int failureCount = 0; ; failureCount++) {
         checkActive();
         awaitSlot();
-        List<Triple> triples = selector.acquireTriples(failedTriples, request.getPrice());
+        List<Triple> triples =
+            isEven ? selector.selectResponsiveTriples() : selector.selectTriples(failedTriples);
         if (triples.isEmpty()) {
           entry.releaseSlot(false);
           sleepBeforeRetry(BACKOFF.firstDelay());
           continue;
         }
-        List<Integer> halvingCounts = selector.listHalvingCounts(triples);
+        var options = new Attempt.Options(triples, isEven, entry.isBackground(), timeoutCount);
+        Attempt attempt =
+            new Attempt(environment, request, startedAt, options, this::reportFailure);
         try {
-          return runAttempt(triples, halvingCounts);
-        } catch (Attempt.FailedException e) {
+          return runAttempt(attempt);
+        } catch (AttemptFailedException e) {
           // A call that ran into the deadline says nothing about its worker.
           checkActive();
-          recordFailure(triples, halvingCounts, e.getFailure(), failureCount);
+          recordFailure(attempt, e.getFailure(), failureCount);
           awaitRetry(e.getFailure(), failureCount);
         }
       }
@@ -202,46 +193,19 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       }
     }
 
-    private long[] runAttempt(List<Triple> triples, List<Integer> halvingCounts)
-        throws Attempt.FailedException {
+    private long[] runAttempt(Attempt attempt) throws AttemptFailedException {
       boolean completed = false;
       if (isDebited()) {
         extendAttemptDeadline();
       }
       try {
-        long[] output =
-            new Attempt(
-                    context.channels(),
-                    selector,
-                    triples,
-                    halvingCounts,
-                    timeoutCount,
-                    this::checkAttempt)
-                .run(request, executionId, entry.isBackground(), this::awaitDebit);
-        if (halvingCounts.contains(1)) {
-          context.metrics().counter("ruvale.gateway.uneven.attempts").increment();
-        }
+        long[] output = attempt.run(this::awaitDebit, this::checkActive);
         completed = true;
         return output;
       } finally {
         attemptDeadline = Instant.MIN;
-        selector.releaseTriples(triples, request.getPrice());
-        entry.releaseSlot(completed);
-      }
-    }
 
-    /** Fails an attempt that would take longer on a slow triple than a rerun takes without it. */
-    private void checkAttempt(Attempt attempt) throws Attempt.FailedException {
-      checkActive();
-      Optional<Triple> slowTriple = selector.findSlowTriple(attempt.listUnfinishedTriples());
-      if (slowTriple.isPresent()) {
-        context.metrics().counter("ruvale.gateway.moved.attempts").increment();
-        throw new Attempt.FailedException(
-            AggregatorFailure.newBuilder()
-                .setMessage(
-                    "The triple of %s is too slow"
-                        .formatted(slowTriple.get().workers().getFirst().name()))
-                .build());
+        entry.releaseSlot(completed);
       }
     }
 
@@ -265,20 +229,24 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       return alreadyDebited || debitCommitted.isDone();
     }
 
-    /** Throws if no other attempt should follow. */
-    private void recordFailure(
-        List<Triple> triples,
-        List<Integer> halvingCounts,
-        AggregatorFailure failure,
-        int failureCount) {
+    private void reportFailure(AggregatorFailure failure) {
       if (!failure.equals(lastFailure)) {
-        LOGGER.info("an attempt of query {} failed: {}", request.queryId(), failure.getMessage());
+        LOGGER.info("a part of query {} failed: {}", request.queryId(), failure.getMessage());
       }
       lastFailure = failure;
       context
           .metrics()
           .counter("ruvale.gateway.failed.attempts", "kind", failure.getKind().name())
           .increment();
+    }
+
+    /** Throws if no other attempt should follow. */
+    private void recordFailure(Attempt attempt, AggregatorFailure failure, int failureCount) {
+      List<Triple> triples = attempt.listLeasedTriples();
+      // An attempt that has no triple left has reported its last failure already.
+      if (!failure.equals(lastFailure) || attempt.getFailedTriples().isEmpty()) {
+        reportFailure(failure);
+      }
       switch (failure.getKind()) {
         case SITE_DENIED, EPOCH_EXPIRED, INVALID_QUERY -> throw createRefusal(failure);
         case OVERLOADED -> {
@@ -287,40 +255,27 @@ public final class WorkerQueryExecutor implements QueryExecutor {
           }
         }
         case SHARD_TOO_LARGE -> {
-          if (!isDebited() && selector.isWholeGroup(triples, halvingCounts)) {
+          if (!isDebited()
+              && isEven
+              && attempt.getFailedTriples().isEmpty()
+              && selector.isWholeGroup(triples)) {
             throw new RefusedException(
                 ErrorCode.INVALID_QUERY, failure.getMessage() + "; use fewer values");
           }
-          selector.readmitAllTriples();
+          isEven = true;
         }
         case TRANSIENT -> timeoutCount = Math.min(2 * timeoutCount, MAX_TIMEOUT_COUNT);
         default -> {}
       }
-      Optional<NodeDescriptor> failedWorker =
-          findWorker(failure.getWorker())
-              .map(reported ->
-                  selector.chooseFailedWorker(
-                      reported, findWorker(failure.getReportingWorker()).orElse(reported)));
       // Mixed triples start with cold caches, so they are tried only for failures of workers.
       if (failure.getKind() == Kind.SITE_UNAVAILABLE && triples.size() > 1) {
         TripleSelector.recordUnreachableSite(failedTriples, triples, failure.getReportingWorker());
       } else if (failure.getKind() != Kind.TRANSIENT && failureCount > 0) {
         failedTriples.clear();
       } else {
-        // Of several shards, only the triple of the failed worker is avoided.
-        for (Triple triple : triples) {
-          if (triples.size() == 1
-              || (failedWorker.filter(triple.workers()::contains).isPresent()
-                  && selector.excludeTriple(triple))) {
-            failedTriples.add(triple);
-          }
-        }
+        // Of several triples, only those with a failed worker are avoided.
+        failedTriples.addAll(triples.size() == 1 ? triples : attempt.getFailedTriples());
       }
-      failedWorker.ifPresent(worker -> monitor.suspectWorker(worker, SUSPICION_DURATION));
-    }
-
-    private Optional<NodeDescriptor> findWorker(String name) {
-      return context.network().findNode(name).filter(node -> node.role() == Role.AGGREGATOR);
     }
 
     private void checkActive() {
@@ -352,11 +307,6 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     }
   }
 
-  /** Returns a price in multiples of the cheapest query's. */
-  private static double computeRelativePrice(long weight) {
-    return (double) ExecutionRequest.computePrice(weight) / ExecutionRequest.FIXED_PRICE;
-  }
-
   private static RefusedException createRefusal(AggregatorFailure failure) {
     ErrorCode code =
         switch (failure.getKind()) {
@@ -365,7 +315,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
           case OVERLOADED -> ErrorCode.OVERLOADED;
           case EPOCH_EXPIRED -> ErrorCode.EPOCH_EXPIRED;
           case INVALID_QUERY -> ErrorCode.INVALID_QUERY;
-          case TRANSIENT, NOT_DEBITED, SHARD_TOO_LARGE, UNRECOGNIZED ->
+          case TRANSIENT, NOT_DEBITED, SHARD_TOO_LARGE, YIELDED, REVOKED, UNRECOGNIZED ->
               ErrorCode.AGGREGATOR_UNAVAILABLE;
         };
     return new RefusedException(

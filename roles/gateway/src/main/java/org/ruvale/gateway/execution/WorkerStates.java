@@ -24,20 +24,13 @@ interface WorkerStates {
 
   Health getHealth(NodeDescriptor worker);
 
-  /** Returns whether an otherwise healthy worker has missed reports. */
-  boolean isOnlyLate(NodeDescriptor worker);
-
   boolean hasTimedOut(NodeDescriptor worker, int timeoutCount);
 
-  WorkerSpeed getSpeed(NodeDescriptor worker);
-
   /**
-   * Returns the weight of the worker's sessions: this gateway's exactly, and the others' as last
+   * Returns the weight of the worker's leases: this gateway's exactly, and the others' as last
    * reported.
    */
   long getWeight(NodeDescriptor worker);
-
-  void addWeight(NodeDescriptor worker, long change);
 
   long getSlotCount(NodeDescriptor worker);
 }

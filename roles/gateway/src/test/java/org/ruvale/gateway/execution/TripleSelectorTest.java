@@ -6,51 +6,42 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.ruvale.config.NodeDescriptor;
-import org.ruvale.gateway.execution.FakeWorkers.Activity;
 import org.ruvale.gateway.execution.WorkerStates.Health;
+import org.ruvale.scheduling.TripleGroup;
 
 /** The choice of shards on separate hosts. A triple is named by its position, from 0. */
 class TripleSelectorTest {
 
   private final FakeWorkers workers = new FakeWorkers();
-  private final TripleSelector selector = new TripleSelector(workers, workers);
-  private double otherRoundSeconds = 0.01;
+  private final TripleSelector selector = new TripleSelector(workers, 0);
 
   @ParameterizedTest
-  @CsvSource({"DOWN, 0 2 3 4 5", "SUSPECTED, 0 2 3 4 5", "COLD, 0 2 3 4 5", "LATE, 0 1 2 3 4 5"})
-  void onlyTheTripleOfAnUnhealthyWorkerLeavesItsGroup(Health health, String expectedTriples) {
+  @EnumSource(names = {"DOWN", "SUSPECTED", "COLD", "LATE"})
+  void onlyTheTripleOfAnUnhealthyWorkerLeavesItsGroupAndNoHomeChanges(Health health) {
+    TripleGroup before = formGroups(selector).getFirst();
     workers.healths.put("b1", health);
-    assertThat(formatTriples(acquireTriples())).isEqualTo(expectedTriples);
-
+    assertThat(formatGroups(selector)).containsExactly("0 2 3 4 5");
+    assertThat(formGroups(selector).getFirst().placement().getTriples())
+        .isEqualTo(before.placement().getTriples());
     workers.healths.clear();
-    assertThat(formatTriples(acquireTriples())).isEqualTo("0 1 2 3 4 5");
+    assertThat(formatGroups(selector)).containsExactly("0 1 2 3 4 5");
   }
 
   @Test
   void groupIsWholeOnlyWithAllOfItsTriples() {
-    List<Triple> all = acquireTriples();
-    assertThat(selector.isWholeGroup(all, selector.listHalvingCounts(all))).isTrue();
+    assertThat(selector.isWholeGroup(selector.selectTriples(Set.of()))).isTrue();
+
+    workers.healths.put("b1", Health.COLD);
+    assertThat(selector.isWholeGroup(selector.selectTriples(Set.of()))).isFalse();
+    assertThat(selector.isWholeGroup(selector.selectResponsiveTriples())).isTrue();
     workers.healths.put("b1", Health.DOWN);
-    List<Triple> remaining = acquireTriples();
-    assertThat(selector.isWholeGroup(remaining, selector.listHalvingCounts(remaining))).isFalse();
-  }
-
-  @Test
-  void attemptWithAHalvedShardIsNotWholeAfterItsTripleHasRecovered() {
-    List<Triple> all = acquireTriples();
-    var _ = sampleSpeeds(50, 30, 0.06, all);
-    List<Integer> halvingCounts = selector.listHalvingCounts(all);
-    var _ = sampleSpeeds(310, 50, 0.01, all);
-
-    assertThat(selector.listHalvingCounts(all)).containsOnly(0);
-    assertThat(selector.isWholeGroup(all, halvingCounts)).isFalse();
+    assertThat(selector.isWholeGroup(selector.selectResponsiveTriples())).isFalse();
   }
 
   @Test
@@ -58,13 +49,12 @@ class TripleSelectorTest {
     Set<Triple> failedTriples = new HashSet<>();
     for (int position = 0; position < 4; position++) {
       TripleSelector.recordUnreachableSite(
-          failedTriples, selector.acquireTriples(failedTriples, 0), "b" + position);
+          failedTriples, selector.selectTriples(failedTriples), "b" + position);
     }
-
     TripleSelector.recordUnreachableSite(
-        failedTriples, selector.acquireTriples(failedTriples, 0), "b1");
+        failedTriples, selector.selectTriples(failedTriples), "b1");
 
-    assertThat(formatTriples(selector.acquireTriples(failedTriples, 0))).isEqualTo("0 2 3 4 5");
+    assertThat(formatTriples(selector.selectTriples(failedTriples))).isEqualTo("0 2 3 4 5");
   }
 
   @Test
@@ -72,25 +62,33 @@ class TripleSelectorTest {
     workers.tripleCount = 12;
     workers.healths.put("c2", Health.DOWN);
 
-    assertThat(Stream.of(acquireTriples(), acquireTriples()).map(TripleSelectorTest::formatTriples))
-        .containsExactlyInAnyOrder("0 4 6 8 10", "1 3 5 7 9 11");
+    assertThat(formatGroups(selector)).containsExactly("0 4 6 8 10", "1 3 5 7 9 11");
+  }
+
+  @Test
+  void triplesOnOneHostTakeWholeQueriesUnlessAShardCountIsSet() {
+    workers.sharesHost = true;
+
+    assertThat(formatGroups(selector)).containsExactly("0", "1", "2", "3", "4", "5");
+    assertThat(formatGroups(new TripleSelector(workers, 3))).containsExactly("0 2 4", "1 3 5");
+    assertThat(formatGroups(new TripleSelector(workers, 99))).containsExactly("0 1 2 3 4 5");
   }
 
   @Test
   void rerunOfALargeLayoutStaysShardedAfterAllTriplesHaveFailed() {
-    List<Triple> all = acquireTriples();
+    List<Triple> all = selector.selectTriples(Set.of());
 
-    assertThat(formatTriples(selector.acquireTriples(Set.of(all.get(3)), 1)))
-        .isEqualTo("0 1 2 4 5");
-    assertThat(selector.acquireTriples(Set.copyOf(all), 1)).isEqualTo(all);
+    assertThat(formatTriples(selector.selectTriples(Set.of(all.get(3))))).isEqualTo("0 1 2 4 5");
+    assertThat(selector.selectTriples(Set.copyOf(all))).isEqualTo(all);
   }
 
   @Test
-  void coldTripleIsWarmedWithItsOwnShardOnly() {
+  void coldTripleIsWarmedWithItsOwnGroupOnly() {
+    workers.tripleCount = 12;
+    assertThat(selector.formWarmUpGroup()).isEmpty();
     workers.healths.put("a4", Health.COLD);
 
-    assertThat(formatTriples(selector.formReplayGroup(selector.findColdTriple().orElseThrow())))
-        .isEqualTo("0 1 2 3 4 5");
+    assertThat(formatTriples(selector.formWarmUpGroup())).isEqualTo("4 0 2 6 8 10");
   }
 
   @ParameterizedTest
@@ -108,116 +106,17 @@ class TripleSelectorTest {
         .isEqualTo(expectedWorker);
   }
 
-  @Test
-  void moderatelySlowTripleGetsHalfAShardUntilItRecovers() {
-    List<Triple> all = acquireTriples();
-    assertThat(sampleSpeeds(50, 30, 0.06, all)).isEmpty();
-    assertThat(selector.listHalvingCounts(all)).containsExactly(0, 0, 1, 0, 0, 0);
-    assertThat(sampleSpeeds(310, 50, 0.01, all)).isEmpty();
-    assertThat(selector.listHalvingCounts(all)).containsOnly(0);
+  private static List<TripleGroup> formGroups(TripleSelector selector) {
+    return selector.formGroups(selector.selectTriples(Set.of()));
   }
 
-  @Test
-  void excludedTripleReturnsOnceItSendsFastInAReplay() {
-    List<Triple> running = acquireTriples();
-    var _ = sampleSpeeds(50, 100, 0.01, running);
-    Triple slow = running.get(2);
-    assertThat(selector.excludeTriple(slow)).isTrue();
-
-    selector.releaseTriples(running, 1);
-    assertThat(selector.findExcludedTriple()).hasValue(slow);
-
-    var _ = sampleSpeeds(50, 10, 0.01, running);
-    assertThat(selector.hasRecoveredRate(slow)).isFalse();
-    assertThat(formatTriples(acquireTriples())).isEqualTo("0 1 3 4 5");
-
-    var _ = sampleSpeeds(10, 50, 0.01, running);
-    assertThat(selector.hasRecoveredRate(slow)).isTrue();
-    selector.readmitTriple(slow);
-    assertThat(acquireTriples()).isEqualTo(running);
-  }
-
-  @Test
-  void excludedTripleServesOnlyIfTheOthersAreTooFew() {
-    workers.tripleCount = 4;
-    List<Triple> all = acquireTriples();
-    assertThat(selector.excludeTriple(all.get(3))).isTrue();
-    assertThat(selector.excludeTriple(all.get(2))).isFalse();
-
-    workers.healths.put("a0", Health.SUSPECTED);
-    assertThat(formatTriples(acquireTriples())).isEqualTo("0 1 2");
-    workers.healths.put("a0", Health.DOWN);
-    assertThat(formatTriples(acquireTriples())).isEqualTo("1 2 3");
-  }
-
-  @Test
-  void saturatedSlowTripleLosesItsRunningAttempts() {
-    List<Triple> running = acquireTriples();
-    assertThat(sampleSpeeds(75, 10, 0.01, running)).isEmpty();
-    assertThat(sampleSpeeds(12, 10, 0.06, running)).isEmpty();
-    assertThat(sampleSpeeds(10, 10, 0.01, running)).isEmpty();
-    assertThat(sampleSpeeds(15, 10, 0.06, running)).isEmpty();
-    assertThat(sampleSpeeds(10, 10, 0.06, running)).hasValue(running.get(2));
-    assertThat(formatTriples(acquireTriples())).isEqualTo("0 1 3 4 5");
-
-    assertThat(sampleSpeeds(25, 10, 0.01, running)).hasValue(running.get(2));
-    selector.readmitTriple(running.get(2));
-    assertThat(sampleSpeeds(25, 10, 0.01, running)).isEmpty();
-  }
-
-  @Test
-  void queueOnAFastOrSharedLinkOrOfAColdWorkerExcludesNoTriple() {
-    List<Triple> running = acquireTriples();
-    assertThat(sampleSpeeds(75, 100, 0.06, running)).isEmpty();
-    otherRoundSeconds = 0.04;
-    assertThat(sampleSpeeds(50, 10, 0.09, running)).isEmpty();
-    otherRoundSeconds = 0.01;
-    workers.healths.put("a2", Health.COLD);
-    assertThat(sampleSpeeds(50, 10, 0.09, running)).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"48000000, 1", "150000000, 0 1 2 3 4 5"})
-  void excludedTripleIsProbedAloneIfItCanHoldTheLayout(long slotCount, String expectedTriples) {
-    workers.slotCount = slotCount;
-    Triple slow = Triple.formTriples(workers.listWorkersByOperator(), _ -> true).get(1);
-    assertThat(selector.excludeTriple(slow)).isTrue();
-
-    assertThat(formatTriples(selector.formReplayGroup(slow))).isEqualTo(expectedTriples);
-  }
-
-  @Test
-  void slowTripleKeepsItsAttemptsWhileTheOthersAreTooFew() {
-    workers.tripleCount = 4;
-    List<Triple> all = acquireTriples();
-
-    assertThat(sampleSpeeds(25, 10, 0.06, all)).hasValue(all.get(2));
-
-    workers.healths.put("a0", Health.DOWN);
-    assertThat(formatTriples(acquireTriples())).isEqualTo("1 2 3");
-    assertThat(sampleSpeeds(25, 10, 0.06, acquireTriples())).isEmpty();
-  }
-
-  /** Samples every 0.1 s. Triple 2 sends {@code sentBytes} in each interval, and the others 100. */
-  private Optional<Triple> sampleSpeeds(
-      int sampleCount, long sentBytes, double roundSeconds, List<Triple> running) {
-    for (int index = 0; index < sampleCount; index++) {
-      workers.reportLoads(position ->
-          position == 2
-              ? new Activity(sentBytes, 10, roundSeconds)
-              : new Activity(100, 10, otherRoundSeconds));
-      selector.sampleSpeeds();
-    }
-    return selector.findSlowTriple(running);
-  }
-
-  private List<Triple> acquireTriples() {
-    return selector.acquireTriples(Set.of(), 1);
+  private static List<String> formatGroups(TripleSelector selector) {
+    return formGroups(selector).stream()
+        .map(group -> String.join(" ", group.usableTriples()).replace("a", ""))
+        .toList();
   }
 
   private static String formatTriples(List<Triple> triples) {
-    return triples.stream()
-        .map(triple -> triple.workers().getFirst().name().substring(1))
-        .collect(joining(" "));
+    return triples.stream().map(triple -> triple.getName().substring(1)).collect(joining(" "));
   }
 }

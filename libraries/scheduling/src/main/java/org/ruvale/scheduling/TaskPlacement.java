@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  * <p>A gateway must not learn the layout, so every query has the same {@link #TASK_COUNT} tasks.
  * The workers map the chunks of a segment to consecutive tasks, and a task may have no chunk.
  */
-public final class Placement {
+public final class TaskPlacement {
   /** Above the 607 chunks of a billion records, so that a task is about one chunk at most. */
   public static final int TASK_COUNT = 1024;
 
@@ -34,7 +34,7 @@ public final class Placement {
   private final List<String> triples;
   private final List<List<String>> homesByTask;
 
-  public Placement(List<String> triples) {
+  public TaskPlacement(List<String> triples) {
     this.triples = List.copyOf(triples);
     homesByTask =
         IntStream.range(0, TASK_COUNT)

@@ -10,13 +10,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class PlacementTest {
+class TaskPlacementTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 7, 20, 100})
   void addedTripleTakesItsShareAndNoOtherTaskMoves(int tripleCount) {
     List<String> names = listNames(tripleCount);
-    Placement before = new Placement(names.subList(1, tripleCount));
-    Placement after = new Placement(names);
+    TaskPlacement before = new TaskPlacement(names.subList(1, tripleCount));
+    TaskPlacement after = new TaskPlacement(names);
     BitSet addedTasks = after.getHomeTasks(names.getFirst());
 
     for (String name : before.getTriples()) {
@@ -26,7 +26,7 @@ class PlacementTest {
           .allMatch(
               task -> addedTasks.get(task) && before.listCandidates(task, names).contains(name));
     }
-    double meanCount = 2.0 * Placement.TASK_COUNT / tripleCount;
+    double meanCount = 2.0 * TaskPlacement.TASK_COUNT / tripleCount;
     assertThat(Math.abs(addedTasks.cardinality() - meanCount)).isLessThan(4 * Math.sqrt(meanCount));
   }
 
@@ -37,16 +37,16 @@ class PlacementTest {
     List<String> names = listNames(2);
     BitSet tasks =
         TaskDivision.divideTasks(
-                Placement.createAllTasks(),
-                new TripleGroup(new Placement(names), names),
+                TaskPlacement.createAllTasks(),
+                new TripleGroup(new TaskPlacement(names), names),
                 name ->
                     new TaskDivision.Speed(
                         name.equals(names.getFirst()) ? backlogSeconds : 0,
-                        1.0 / Placement.TASK_COUNT))
+                        1.0 / TaskPlacement.TASK_COUNT))
             .tasksByTriple()
             .get(names.getFirst());
 
-    for (int first = 0; first + 40 <= Placement.TASK_COUNT; first++) {
+    for (int first = 0; first + 40 <= TaskPlacement.TASK_COUNT; first++) {
       double expectedCount = 40 * (1 - backlogSeconds) / 2;
       assertThat((double) tasks.get(first, first + 40).cardinality())
           .isBetween(expectedCount - 1, expectedCount + 1);
@@ -56,8 +56,8 @@ class PlacementTest {
   @Test
   void sitesAreSpreadAndMostlyKeepTheirOwnerWhenAnotherIsLost() {
     List<String> names = listNames(20);
-    List<String> before = Placement.assignSites(100, names);
-    List<String> after = Placement.assignSites(100, names.subList(1, 20));
+    List<String> before = TaskPlacement.assignSites(100, names);
+    List<String> after = TaskPlacement.assignSites(100, names.subList(1, 20));
 
     assertThat(HashMultiset.create(before).entrySet()).allMatch(owner -> owner.getCount() <= 7);
     assertThat(IntStream.range(0, 100).filter(site -> !before.get(site).equals(after.get(site))))

@@ -1,0 +1,12 @@
+package org.ruvale.aggregator.session;
+
+import org.jspecify.annotations.Nullable;
+import org.ruvale.aggregator.schedule.FairQueue;
+
+/**
+ * What a lease keeps for a release.
+ *
+ * @param sums this operator's shares of the totals over the task's chunks
+ * @param ticket null except on the leader
+ */
+record LeaseResult(Task task, long[] sums, FitUnits units, FairQueue.@Nullable Ticket ticket) {}
