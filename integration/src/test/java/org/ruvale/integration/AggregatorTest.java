@@ -409,6 +409,20 @@ class AggregatorTest {
   }
 
   @Test
+  void aFaultOfARowOwnerFailsTheLease() throws Exception {
+    AggregatorEvaluateRequest uncached =
+        attachTicket(createRequest().setQuery(createCountQuery("K80")));
+    Path armedFile = Files.createFile(failpointDirectory.resolve("aggregator.staged-rows"));
+    try (ScriptedAttempt attempt = startAttempt(uncached)) {
+      // The selection checks the rows before the missing debit can fail the lease.
+      Part lease =
+          attempt.grantLease(getTriple(0, 0, 0), selectTasks(1, 0), List.of(getTriple(1, 1, 1)));
+      assertFailures(attempt.awaitLease(lease), "CorruptShareException");
+    }
+    assertThat(armedFile).doesNotExist();
+  }
+
+  @Test
   void refusesTripleOrRowOwnerWithTwoWorkersOfOneOperator() {
     List<NodeDescriptor> triple =
         List.of(

@@ -139,7 +139,8 @@ public final class AggregatorNode implements RoleServer {
     context
         .rpcServer()
         .register(
-            new RowService(worker, attempts), RowService.createAccessPolicy(context.principal()));
+            new RowService(context, worker, attempts),
+            RowService.createAccessPolicy(context.principal()));
     StandbyServices.registerServices(context, standby);
     standby.start();
     follower.start();

@@ -1,8 +1,12 @@
 package org.ruvale.aggregator.layout;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 import org.ruvale.mpc.party.CorruptShareException;
 
 /**
@@ -11,26 +15,40 @@ import org.ruvale.mpc.party.CorruptShareException;
  * independent of the records. Thread-safe.
  */
 final class BitCountCheck {
-  private final List<RowCounters> rowCounters;
+  private final Map<Integer, List<RowCounters>> countersBySite;
   private final AtomicLongArray differences;
   private final AtomicInteger remainingSliceCount;
 
-  BitCountCheck(int planeCount, List<Slice> slices) {
-    rowCounters = RowCounters.loadCounters(slices);
+  BitCountCheck(int planeCount, int sliceCount, Map<Integer, List<RowCounters>> countersBySite) {
+    this.countersBySite = countersBySite;
     differences = new AtomicLongArray(planeCount);
-    remainingSliceCount = new AtomicInteger(slices.size());
+    remainingSliceCount = new AtomicInteger(sliceCount);
   }
 
   /** Counts each row once for each of its slots; a replaced person's segment still has one. */
   void addSourceChunk(SourceChunk chunk) {
     for (int plane = 0; plane < differences.length(); plane++) {
-      PlaneView rows = chunk.planes().get(plane).unpackRows();
+      PlaneView rows = chunk.planes().get(plane);
       long slotCount = 0;
-      for (RowCounters counters : rowCounters) {
-        slotCount += counters.countSlots(chunk.site(), chunk.chunkIndex(), rows);
+      for (RowCounters counters : requireNonNull(countersBySite.get(chunk.site()))) {
+        slotCount += counters.countSlots(chunk.chunkIndex(), rows);
       }
       differences.addAndGet(plane, slotCount);
     }
+  }
+
+  /** Returns each plane's count, before any slice is subtracted. */
+  List<Long> listSourceCounts() {
+    return IntStream.range(0, differences.length()).mapToObj(differences::get).toList();
+  }
+
+  /**
+   * Adds another worker's {@link #listSourceCounts}, so that the check also covers its pass and the
+   * transfer.
+   */
+  void addSourceCounts(List<Long> counts) {
+    IntStream.range(0, counts.size())
+        .forEach(plane -> differences.addAndGet(plane, counts.get(plane)));
   }
 
   /**

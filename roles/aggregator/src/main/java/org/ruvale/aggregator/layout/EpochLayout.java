@@ -1,11 +1,9 @@
 package org.ruvale.aggregator.layout;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.hash.Hasher;
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -24,9 +22,6 @@ import org.ruvale.layout.SegmentFile;
 public final class EpochLayout {
   /** A slice with less than this fraction of a batch's slots is joined with others. */
   private static final int SMALL_SLICE_DIVISOR = 32;
-
-  /** Segments of this many batches seldom change, so their slices form one row set. */
-  private static final long LARGE_SEGMENT_BATCH_COUNT = 4;
 
   private final Map<SegmentFile, BitSet> liveMasks;
   private final int batchSlotCount;
@@ -129,16 +124,7 @@ public final class EpochLayout {
         chunkIndexes.stream()
             .map(index -> loadedChunks.computeIfAbsent(index, this::createChunk))
             .toList();
-    Map<ByteString, List<Slice>> slicesByRowSet =
-        chunks.stream()
-            .flatMap(chunk -> chunk.slices().stream())
-            .collect(
-                groupingBy(slice ->
-                    slice.getSegment().countSlots() >= LARGE_SEGMENT_BATCH_COUNT * batchSlotCount
-                        ? ByteString.EMPTY
-                        : slice.getId().segmentDigest()));
-    return new ShardLayout(
-        this, chunks, slicesByRowSet.values().stream().map(loader::getRowSet).toList());
+    return new ShardLayout(this, chunks);
   }
 
   private Chunk createChunk(int index) {

@@ -2,6 +2,7 @@ package org.ruvale.aggregator.layout;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ public final class Slice {
   }
 
   private final Id id;
+  private final ByteString key;
   private final SliceRange range;
   private final short[] sites;
   private final SourceChunks chunks;
@@ -47,6 +49,7 @@ public final class Slice {
   Slice(SliceRange range) throws IOException {
     this.range = range;
     id = range.getId();
+    key = ByteString.copyFrom(id.deriveSeed(Ints.toByteArray(range.personCount())).asBytes());
     SlotRows slotRows =
         range.segment().readRows(range.bucket(), range.firstPerson(), range.personCount());
     chunks = new SourceChunks(slotRows);
@@ -79,6 +82,16 @@ public final class Slice {
 
   public Id getId() {
     return id;
+  }
+
+  /** Returns a key that is equal for equal slices, in every epoch and on every worker. */
+  public ByteString getKey() {
+    return key;
+  }
+
+  /** Returns what {@link SliceRows#decodeRows} needs to run the first pass for a site's rows. */
+  public List<ByteString> encodeRows(int site) {
+    return stagingIndexes.stream().map(index -> index.encodeRows(site)).toList();
   }
 
   SegmentFile getSegment() {

@@ -2,7 +2,6 @@ package org.ruvale.aggregator.layout;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -11,14 +10,13 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 
-/** Loads slices, and shares them and their row sets among the layouts that reference them. */
+/** Loads slices, and shares them among the layouts that reference them. */
 final class SliceLoader {
   private static final int MAX_CONCURRENT_LOADS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
 
   private final Executor executor;
   private final Cache<Slice.Id, Slice> slices = CacheBuilder.newBuilder().weakValues().build();
-  private final Cache<ByteString, RowSet> rowSets = CacheBuilder.newBuilder().weakValues().build();
 
   SliceLoader(Executor executor) {
     this.executor = executor;
@@ -37,11 +35,6 @@ final class SliceLoader {
                       return range;
                     }))
             .toList();
-  }
-
-  RowSet getRowSet(List<Slice> members) {
-    RowSet rowSet = new RowSet(members);
-    return rowSets.asMap().computeIfAbsent(rowSet.getId(), _ -> rowSet);
   }
 
   private Slice loadSlice(SliceRange range) {

@@ -30,6 +30,12 @@ final class SourceChunks {
     }
   }
 
+  /** Numbers the chunks of one site. */
+  SourceChunks(int site, int chunkCount) {
+    firstChunkBySite = new int[site + 2];
+    firstChunkBySite[site + 1] = chunkCount;
+  }
+
   int getChunkCount() {
     return firstChunkBySite[firstChunkBySite.length - 1];
   }

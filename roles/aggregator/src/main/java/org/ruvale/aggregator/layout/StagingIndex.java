@@ -1,5 +1,7 @@
 package org.ruvale.aggregator.layout;
 
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -61,6 +63,52 @@ final class StagingIndex {
     }
   }
 
+  /**
+   * Decodes {@link #encodeRows}. The result has only a first pass, and only the rows of {@code
+   * site}.
+   */
+  StagingIndex(int site, ByteString encoding) {
+    ByteBuffer buffer = encoding.asReadOnlyByteBuffer();
+    chunks = new SourceChunks(site, buffer.getInt());
+    stagingOffsets = new int[chunks.getChunkCount() + 1];
+    for (int chunk = 1; chunk < stagingOffsets.length; chunk++) {
+      stagingOffsets[chunk] = stagingOffsets[chunk - 1] + buffer.getInt();
+    }
+    chunkRows = new char[stagingOffsets[stagingOffsets.length - 1]];
+    buffer.asCharBuffer().get(chunkRows);
+    firstWord = 0;
+    stagingIndexes = new int[0];
+  }
+
+  /** Returns the number of the site's chunks, the number of rows in each, and those rows. */
+  ByteString encodeRows(int site) {
+    int chunkCount = chunks.countChunks(site);
+    ByteBuffer buffer =
+        ByteBuffer.allocate(Integer.BYTES * (1 + chunkCount) + Character.BYTES * countRows(site));
+    buffer.putInt(chunkCount);
+    for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
+      buffer.putInt(countRows(site, chunkIndex));
+    }
+    buffer.asCharBuffer().put(chunkRows, getStagingOffset(site), countRows(site));
+    return ByteString.copyFrom(buffer.array());
+  }
+
+  /** Returns the first staging element of a site. Its rows are consecutive. */
+  int getStagingOffset(int site) {
+    return chunks.countChunks(site) == 0 ? 0 : stagingOffsets[chunks.findChunkNumber(site, 0)];
+  }
+
+  int countRows(int site) {
+    int chunkCount = chunks.countChunks(site);
+    return chunkCount == 0
+        ? 0
+        : stagingOffsets[chunks.findChunkNumber(site, 0) + chunkCount] - getStagingOffset(site);
+  }
+
+  int countChunks(int site) {
+    return chunks.countChunks(site);
+  }
+
   int getStagingLength() {
     return chunkRows.length + 1;
   }
@@ -68,16 +116,6 @@ final class StagingIndex {
   int countRows(int site, int chunkIndex) {
     int chunk = chunks.findChunkNumber(site, chunkIndex);
     return chunk < 0 ? 0 : stagingOffsets[chunk + 1] - stagingOffsets[chunk];
-  }
-
-  /** Sets the bit of each of the range's rows in a chunk. */
-  void markRows(int site, int chunkIndex, long[] mask) {
-    int chunk = chunks.findChunkNumber(site, chunkIndex);
-    if (chunk >= 0) {
-      for (int i = stagingOffsets[chunk], end = stagingOffsets[chunk + 1]; i < end; i++) {
-        mask[chunkRows[i] / Long.SIZE] |= 1L << chunkRows[i];
-      }
-    }
   }
 
   /**

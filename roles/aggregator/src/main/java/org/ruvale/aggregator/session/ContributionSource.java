@@ -4,26 +4,23 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import java.util.List;
 import org.ruvale.aggregator.column.Column;
-import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.standby.StandbyContributions;
 import org.ruvale.wire.ControlWatermark;
 
 /** Fetches the sites' 2-of-2 shares in row order, with standby shares as the fallback. */
 public record ContributionSource(LiveContributions live, StandbyContributions standby) {
   /**
-   * Returns the contribution of each site in {@code task.watermarks()}, or throws a {@code
+   * Returns the shares of each site in {@code task.watermarks()}, or throws a {@code
    * SessionFailure}. All three workers call it at the same step with the same {@code plan}, so it
    * may communicate over {@code channel}.
-   *
-   * @return in each contribution, only the missing columns of which this operator holds a share
    */
-  List<SiteContribution> collectContributions(
+  FetchedShares collectContributions(
       Task task, InputPlan plan, RowExchange exchange, TripleChannel channel) {
     List<Column> columns =
         plan.missingSlicesByColumn().keySet().stream().map(task.columns()::get).toList();
     if (columns.isEmpty()) {
 
-      return List.of();
+      return new FetchedShares(List.of(), List.of(), List.of(), List.of());
     }
     List<Column> heldColumns =
         columns.stream().filter(column -> column.absentParty() != channel.getPartyIndex()).toList();
@@ -34,24 +31,32 @@ public record ContributionSource(LiveContributions live, StandbyContributions st
     // A triple decides alone whether to replace a site, so it also fetches such sites itself.
     List<ControlWatermark> sitesWithoutStandby =
         task.watermarks().stream().filter(site -> !fallback.hasShares(site)).toList();
-    fetches.addFetches(
-        sitesWithoutStandby, exchange.requestContributions(plan, sitesWithoutStandby, heldColumns));
+    List<ColumnGroup> groups = ColumnGroup.groupColumns(task, plan, channel.getPartyIndex());
+    RowExchange.Requests requests = exchange.requestRows(sitesWithoutStandby, heldColumns, groups);
+    requests.ownSites().forEach(fetches::addFetch);
+    List<ControlWatermark> localSites =
+        task.watermarks().stream()
+            .filter(site -> fetches.isStarted(site) || !sitesWithoutStandby.contains(site))
+            .toList();
     var evaluations = fallback.startEvaluations();
     List<ControlWatermark> liveSites =
-        task.watermarks().stream().filter(site -> !evaluations.containsKey(site)).toList();
+        localSites.stream().filter(site -> !evaluations.containsKey(site)).toList();
     fetches.startFetches(liveSites.stream().filter(site -> !fetches.isStarted(site)).toList());
 
-    List<SiteContribution> contributions =
-        channel.awaitResult(
-            TaskFutures.collectResults(
-                task.watermarks().stream()
-                    .map(site ->
-                        requireNonNullElseGet(evaluations.get(site), () -> fetches.getFetch(site)))
-                    .toList()));
+    var contributions =
+        TaskFutures.collectResults(
+            localSites.stream()
+                .map(site ->
+                    requireNonNullElseGet(evaluations.get(site), () -> fetches.getFetch(site)))
+                .toList());
+    var shares =
+        new FetchedShares(
+            heldColumns,
+            groups,
+            channel.awaitResult(contributions),
+            channel.awaitResult(requests.forwardedSites()));
     live.verifyShares(
-        heldColumns,
-        liveSites.stream().map(site -> fetches.getFetch(site).join()).toList(),
-        channel);
-    return contributions;
+        shares, liveSites.stream().map(site -> fetches.getFetch(site).join()).toList(), channel);
+    return shares;
   }
 }

@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.layout.Chunk;
 import org.ruvale.aggregator.session.CohortPlanner.Selected;
 import org.ruvale.circuit.compact.Capacity;
@@ -80,14 +79,14 @@ final class LeaseSession {
     InputPlan plan =
         runner.compute(() -> InputPlan.create(task, query.circuit(), admission.inventory()));
     admission.reduceMemory(plan.missingBytes());
-    List<SiteContribution> contributions = fetchMissingColumns(task, plan);
+    FetchedShares fetched = fetchMissingColumns(task, plan);
     timer.endPhase("fetch");
 
     // The selection opens nothing, so it runs while the debit is committed.
     sendEvent(AggregatorEvent.newBuilder().setFetched(true));
     CompletableFuture<ControlQuery> debit = attempt.getDebit();
     List<Selected> selected =
-        new SelectionStage(task, plan, admission, runner).selectPersons(contributions, timer);
+        new SelectionStage(task, plan, admission, runner).selectPersons(fetched, timer);
     admission.releaseColumns();
     timer.endPhase("select");
 
@@ -114,17 +113,17 @@ final class LeaseSession {
     timer.endPhase("derive");
   }
 
-  private List<SiteContribution> fetchMissingColumns(Task task, InputPlan plan) {
+  private FetchedShares fetchMissingColumns(Task task, InputPlan plan) {
     worker
         .metrics()
         .counter("ruvale.aggregator.replicated.bytes")
         .increment((double) plan.missingBytes());
     RowExchange exchange =
         new RowExchange(session, channel.awaitResult(attempt.getFetches()), task, rowOwners);
-    List<SiteContribution> contributions =
+    FetchedShares fetched =
         worker.contributions().collectContributions(task, plan, exchange, channel);
     Failpoints.hit("aggregator.fetched");
-    return contributions;
+    return fetched;
   }
 
   /** Offers {@code evaluated} to the releases, and frees the lease's resources after the answer. */

@@ -1,9 +1,13 @@
 package org.ruvale.aggregator.session;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.ruvale.aggregator.column.ChunkShare;
 import org.ruvale.aggregator.column.Column;
@@ -31,9 +35,12 @@ public record LiveContributions(RowShareStore store) {
   /**
    * Checks each share against its site's checksum, also if it was cached. Two shares give the value
    * only if they have the same mask, so their holders also compare the chunk ids.
+   *
+   * @param contributions those of {@code shares} that came from the sites
    */
-  public void verifyShares(
-      List<Column> heldColumns, List<SiteContribution> contributions, TripleChannel channel) {
+  void verifyShares(
+      FetchedShares shares, List<SiteContribution> contributions, TripleChannel channel) {
+    List<Column> heldColumns = shares.heldColumns();
     if (!contributions.stream()
         .flatMap(site -> site.chunksByColumn().stream())
         .flatMap(List::stream)
@@ -41,15 +48,19 @@ public record LiveContributions(RowShareStore store) {
       heldColumns.forEach(store::invalidateColumn);
       throw new CorruptShareException("a site's share differs from its checksum");
     }
+    Map<Integer, List<ByteString>> digestsBySite = new TreeMap<>();
+    contributions.forEach(site -> digestsBySite.put(site.sitePosition(), site.listChunkDigests()));
+    for (ForwardedSite site : shares.forwardedSites()) {
+      digestsBySite.put(
+          site.sitePosition(), Lists.transform(heldColumns, site.chunkDigests()::get));
+    }
     byte[][] digests = new byte[Peer.values().length][];
     for (Peer peer : Peer.values()) {
       Hasher hasher = Hashing.sha256().newHasher();
       for (int i = 0; i < heldColumns.size(); i++) {
         if (heldColumns.get(i).absentParty() != peer.getIndex(channel.getPartyIndex())) {
-          for (SiteContribution contribution : contributions) {
-            for (var chunk : contribution.chunksByColumn().get(i)) {
-              hasher.putBytes(chunk.chunkId().toByteArray());
-            }
+          for (List<ByteString> siteDigests : digestsBySite.values()) {
+            hasher.putBytes(siteDigests.get(i).toByteArray());
           }
         }
       }

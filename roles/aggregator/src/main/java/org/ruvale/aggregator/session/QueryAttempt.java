@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.ruvale.aggregator.layout.Chunk;
+import org.ruvale.aggregator.layout.SliceRows;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.config.NodeDescriptor;
@@ -21,6 +22,7 @@ import org.ruvale.wire.AggregatorEvent;
 import org.ruvale.wire.AggregatorFailure.Kind;
 import org.ruvale.wire.AggregatorLease;
 import org.ruvale.wire.AggregatorRelease;
+import org.ruvale.wire.AggregatorSliceRowsKey;
 import org.ruvale.wire.AggregatorTriple;
 import org.ruvale.wire.ControlQuery;
 
@@ -40,6 +42,7 @@ final class QueryAttempt {
   private final String queryId;
   private final Map<Long, SessionLinks> linksById = new ConcurrentHashMap<>();
   private final Map<Long, LeaseSession> leasesById = new ConcurrentHashMap<>();
+  private final Map<AggregatorSliceRowsKey, SliceRows> sliceRows = new ConcurrentHashMap<>();
   private final AtomicInteger runningReleaseCount = new AtomicInteger();
 
   /** Starts to load the query. */
@@ -75,6 +78,11 @@ final class QueryAttempt {
 
   CompletableFuture<LoadedQuery> getQuery() {
     return query;
+  }
+
+  /** Returns the other workers' slices for which this one stages rows, which no cache can evict. */
+  Map<AggregatorSliceRowsKey, SliceRows> getSliceRows() {
+    return sliceRows;
   }
 
   GatewayCall getCall() {

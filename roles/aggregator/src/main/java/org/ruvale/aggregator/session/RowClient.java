@@ -1,35 +1,38 @@
 package org.ruvale.aggregator.session;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
+import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import org.ruvale.aggregator.column.ChunkShare;
 import org.ruvale.aggregator.column.Column;
-import org.ruvale.aggregator.layout.ChunkRows;
-import org.ruvale.aggregator.layout.RowSet;
+import org.ruvale.aggregator.layout.Slice;
+import org.ruvale.aggregator.layout.StagedRows;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.node.NodeContext;
 import org.ruvale.scheduling.TaskPlacement;
-import org.ruvale.sharing.ColumnSharing;
-import org.ruvale.wire.AggregatorPackedChunk;
+import org.ruvale.wire.AggregatorPutRowsRequest;
 import org.ruvale.wire.AggregatorRowRequest;
-import org.ruvale.wire.AggregatorRowRequest.ColumnRows;
 import org.ruvale.wire.AggregatorRowResponse;
 import org.ruvale.wire.AggregatorRowServiceGrpc;
-import org.ruvale.wire.AggregatorSiteRows;
+import org.ruvale.wire.AggregatorSliceRowsKey;
+import org.ruvale.wire.AggregatorStagedHeader;
+import org.ruvale.wire.AggregatorUnknownRows;
 import org.ruvale.wire.ControlWatermark;
 
 /**
@@ -37,6 +40,12 @@ import org.ruvale.wire.ControlWatermark;
  * The sizes of the messages follow from the layout, the plan and the tasks.
  */
 public record RowClient(NodeContext context) {
+  /**
+   * A request ends with the first slice beyond this size. A slice's rows take up to 4 MB by
+   * default.
+   */
+  private static final int PUT_REQUEST_BYTES = 4 << 20;
+
   int getSitePosition(ControlWatermark site) {
     return context.network().getSitePosition(site.getSite());
   }
@@ -57,97 +66,128 @@ public record RowClient(NodeContext context) {
                     names.indexOf(ownerBySite.get(network.getSitePosition(site.getSite()))))));
   }
 
-  /** Returns packed chunks by site and column. The call ends with {@code links}. */
-  CompletableFuture<List<List<List<ChunkShare>>>> requestRows(
+  /**
+   * Returns the rows of each of {@code sites}. The call ends with {@code links}, and its failure
+   * aborts them.
+   */
+  CompletableFuture<List<ForwardedSite>> requestRows(
       NodeDescriptor owner,
-      Task task,
-      InputPlan plan,
+      LoadedQuery query,
       List<ControlWatermark> sites,
-      List<Column> columns,
+      List<ColumnGroup> groups,
       SessionLinks links) {
     Context.CancellableContext call = Context.ROOT.withCancellation();
     links.addEndListener(call::cancel);
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return readRows(owner, task, sites, createRequest(task, plan, sites, columns));
+            return readRows(owner, query, sites, groups);
           } catch (StatusRuntimeException e) {
-            throw SessionFailure.forWorker(owner.name(), "sent no rows: " + e.getMessage());
+            throw links.abort(
+                SessionFailure.forWorker(owner.name(), "sent no rows: " + e.getMessage()));
+          } catch (SessionFailure e) {
+            throw links.abort(e);
           }
         },
         call.fixedContextExecutor(Thread::startVirtualThread));
   }
 
-  /** Repeats the request with the row sets that the owner lacks. */
-  private List<List<List<ChunkShare>>> readRows(
+  private List<ForwardedSite> readRows(
       NodeDescriptor owner,
-      Task task,
+      LoadedQuery query,
       List<ControlWatermark> sites,
-      AggregatorRowRequest.Builder request) {
-    List<List<ChunkRows>> allRows =
-        sites.stream()
-            .map(this::getSitePosition)
-            .flatMap(position -> task.rowSets().stream().map(rowSet -> rowSet.getChunks(position)))
-            .toList();
+      List<ColumnGroup> groups) {
     var stub = AggregatorRowServiceGrpc.newBlockingStub(context.channels().getChannel(owner));
-    PeekingIterator<AggregatorRowResponse> responses;
-    while ((responses = Iterators.peekingIterator(stub.readRows(request.build())))
-        .peek()
-        .hasUnknownSiteRows()) {
-      BitSet indexes =
-          BitSet.valueOf(Iterators.getLast(responses).getUnknownSiteRows().toByteArray());
-      for (int index : indexes.stream().toArray()) {
-        request.putSiteRows(
-            index,
-            AggregatorSiteRows.newBuilder()
-                .addAllChunks(Lists.transform(allRows.get(index), ChunkRows::encodeRows))
-                .build());
-      }
+    AggregatorRowRequest request = createRequest(query, sites, groups);
+    PeekingIterator<AggregatorRowResponse> responses =
+        Iterators.peekingIterator(stub.readRows(request));
+    if (responses.peek().hasUnknownRows()) {
+      putSliceRows(
+          stub, request.getAttemptId(), Iterators.getLast(responses).getUnknownRows(), groups);
+      responses = Iterators.peekingIterator(stub.readRows(request));
     }
-    List<List<List<ChunkShare>>> chunksBySite = new ArrayList<>();
-    for (List<List<ChunkRows>> siteRows : Lists.partition(allRows, task.rowSets().size())) {
-      long watermark = sites.get(chunksBySite.size()).getRowCount();
-      List<List<ChunkShare>> chunksByColumn = new ArrayList<>();
-      for (ColumnRows column : request.getColumnsList()) {
-        PackedColumn packed = new PackedColumn(task.query(), column, siteRows);
-        List<ChunkShare> chunks = new ArrayList<>();
-        for (int index = 0; index < ColumnSharing.getChunkCount(watermark); index++) {
-          chunks.add(packed.parseChunk(getChunk(responses.next(), owner), index, watermark));
-        }
-        chunksByColumn.add(chunks);
-      }
-      chunksBySite.add(chunksByColumn);
+    Iterator<AggregatorRowResponse> checked =
+        Iterators.transform(responses, x -> checkResponse(x, owner));
+    List<ForwardedSite> forwarded = new ArrayList<>();
+    for (ControlWatermark site : sites) {
+      forwarded.add(readSite(checked, getSitePosition(site), groups));
     }
-    var _ = Iterators.size(responses);
-    return chunksBySite;
+    var _ = Iterators.size(checked);
+    return forwarded;
   }
 
-  private static AggregatorPackedChunk getChunk(
+  private static ForwardedSite readSite(
+      Iterator<AggregatorRowResponse> responses, int sitePosition, List<ColumnGroup> groups) {
+    Map<Column, ByteString> chunkDigests = new HashMap<>();
+    List<StagedRows> rowsByGroup = new ArrayList<>();
+    for (ColumnGroup group : groups) {
+      AggregatorStagedHeader header = responses.next().getHeader();
+      for (int index = 0; index < group.columns().size(); index++) {
+        chunkDigests.put(group.columns().get(index), header.getChunkDigests(index));
+      }
+      LongBuffer words =
+          LongBuffer.allocate(header.getBitCountsCount() * header.getPlaneWordCount());
+      while (words.hasRemaining()) {
+        words.put(
+            responses
+                .next()
+                .getWords()
+                .asReadOnlyByteBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer());
+      }
+      rowsByGroup.add(new StagedRows(sitePosition, words.array(), header.getBitCountsList()));
+    }
+    return new ForwardedSite(sitePosition, chunkDigests, rowsByGroup);
+  }
+
+  private void putSliceRows(
+      AggregatorRowServiceGrpc.AggregatorRowServiceBlockingStub stub,
+      long attemptId,
+      AggregatorUnknownRows unknown,
+      List<ColumnGroup> groups) {
+    Map<ByteString, Slice> slicesByKey = new HashMap<>();
+    groups.forEach(
+        group -> group.slices().forEach(slice -> slicesByKey.put(slice.getKey(), slice)));
+    var request = AggregatorPutRowsRequest.newBuilder().setAttemptId(attemptId);
+    int byteCount = 0;
+    for (AggregatorSliceRowsKey key : unknown.getKeysList()) {
+      if (byteCount > PUT_REQUEST_BYTES) {
+        var _ = stub.putSliceRows(request.build());
+        request.clearEntries();
+        byteCount = 0;
+      }
+      List<ByteString> indexes =
+          requireNonNull(slicesByKey.get(key.getSliceKey()))
+              .encodeRows(context.network().getSitePosition(key.getSite()));
+      request.addEntriesBuilder().setKey(key).addAllIndexes(indexes);
+      byteCount += indexes.stream().mapToInt(ByteString::size).sum();
+    }
+    var _ = stub.putSliceRows(request.build());
+  }
+
+  private static AggregatorRowResponse checkResponse(
       AggregatorRowResponse response, NodeDescriptor owner) {
     if (response.hasFailure()) {
       throw new SessionFailure(
           response.getFailure().toBuilder().setReportingWorker(owner.name()).build());
     }
-    return response.getChunk();
+    return response;
   }
 
-  private static AggregatorRowRequest.Builder createRequest(
-      Task task, InputPlan plan, List<ControlWatermark> sites, List<Column> columns) {
+  private static AggregatorRowRequest createRequest(
+      LoadedQuery query, List<ControlWatermark> sites, List<ColumnGroup> groups) {
     var request =
         AggregatorRowRequest.newBuilder()
-            .setAttemptId(task.query().request().getAttemptId())
-            .setQueryDigest(task.query().digest())
-            .addAllSites(Lists.transform(sites, ControlWatermark::getSite))
-            .addAllRowSetIds(Lists.transform(task.rowSets(), RowSet::getId));
-    plan.missingSlicesByColumn()
-        .forEach((columnIndex, slices) -> {
-          if (columns.contains(task.columns().get(columnIndex))) {
-            ColumnRows.Builder column = request.addColumnsBuilder().setColumnIndex(columnIndex);
-            IntStream.range(0, task.rowSets().size())
-                .filter(index -> task.rowSets().get(index).containsAnySlice(slices))
-                .forEach(column::addRowSetIndexes);
-          }
-        });
-    return request;
+            .setAttemptId(query.request().getAttemptId())
+            .setQueryDigest(query.digest())
+            .addAllSites(Lists.transform(sites, ControlWatermark::getSite));
+    for (ColumnGroup group : groups) {
+      request
+          .addGroupsBuilder()
+          .addAllColumnIndexes(group.indexes())
+          .addAllSliceKeys(Lists.transform(group.slices(), Slice::getKey));
+    }
+    return request.build();
   }
 }

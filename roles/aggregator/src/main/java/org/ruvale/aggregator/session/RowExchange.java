@@ -1,12 +1,10 @@
 package org.ruvale.aggregator.session;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.ruvale.aggregator.column.ChunkShare;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.config.NodeDescriptor;
@@ -14,31 +12,39 @@ import org.ruvale.wire.ControlWatermark;
 
 /**
  * Gets a lease's rows from their owners. Each site has one owner in each operator, which calls the
- * site for all of its rows, and forwards to the other workers the rows of their persons.
+ * site for all of its rows, and forwards to each lease only the rows of the slices that it lacks.
  */
 record RowExchange(
     Session session, SessionFetches fetches, Task task, List<NodeDescriptor> owners) {
-  /** Requests the rows of the slices that lack {@code columns}. */
-  List<CompletableFuture<SiteContribution>> requestContributions(
-      InputPlan plan, List<ControlWatermark> sites, List<Column> columns) {
+  record Requests(
+      Map<ControlWatermark, CompletableFuture<SiteContribution>> ownSites,
+      CompletableFuture<List<ForwardedSite>> forwardedSites) {}
+
+  /** Starts to get {@code columns}, which are those of {@code groups}, from {@code sites}. */
+  Requests requestRows(
+      List<ControlWatermark> sites, List<Column> columns, List<ColumnGroup> groups) {
     RowClient client = session.worker().rowClient();
-    Map<ControlWatermark, CompletableFuture<List<List<ChunkShare>>>> chunksBySite = new HashMap<>();
+    Map<ControlWatermark, CompletableFuture<SiteContribution>> ownSites = new HashMap<>();
+    List<CompletableFuture<List<ForwardedSite>>> forwarded = new ArrayList<>();
     client
         .groupSites(sites, columns.isEmpty() ? List.of() : owners)
         .forEach((owner, ownedSites) -> {
           if (owner.name().equals(session.worker().name())) {
-            chunksBySite.putAll(fetches.fetchColumns(ownedSites, columns));
+            fetches
+                .fetchColumns(ownedSites, columns)
+                .forEach((site, chunks) ->
+                    ownSites.put(
+                        site,
+                        chunks.thenApply(
+                            x -> new SiteContribution(client.getSitePosition(site), x))));
           } else {
-            var rows = client.requestRows(owner, task, plan, ownedSites, columns, session.links());
-            for (ControlWatermark site : ownedSites) {
-              chunksBySite.put(site, rows.thenApply(all -> all.get(ownedSites.indexOf(site))));
-            }
+            forwarded.add(
+                client.requestRows(owner, task.query(), ownedSites, groups, session.links()));
           }
         });
-    return sites.stream()
-        .map(site ->
-            requireNonNull(chunksBySite.get(site))
-                .thenApply(chunks -> new SiteContribution(client.getSitePosition(site), chunks)))
-        .toList();
+    return new Requests(
+        ownSites,
+        TaskFutures.collectResults(forwarded)
+            .thenApply(x -> x.stream().flatMap(List::stream).toList()));
   }
 }

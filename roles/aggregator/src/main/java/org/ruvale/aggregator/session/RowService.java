@@ -4,53 +4,64 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.Counter;
-import java.util.ArrayList;
-import java.util.BitSet;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import org.ruvale.aggregator.column.ChunkShare;
 import org.ruvale.aggregator.column.Column;
-import org.ruvale.aggregator.layout.ChunkRows;
+import org.ruvale.aggregator.column.SiteContribution;
+import org.ruvale.aggregator.layout.SliceRows;
+import org.ruvale.aggregator.layout.StagedRows;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.controlclient.NetworkState;
+import org.ruvale.node.Failpoints;
+import org.ruvale.node.NodeContext;
 import org.ruvale.rpc.AccessPolicy;
 import org.ruvale.rpc.ResponseStreams;
 import org.ruvale.security.Principal;
 import org.ruvale.wire.AggregatorFailure.Kind;
-import org.ruvale.wire.AggregatorPackedChunk;
+import org.ruvale.wire.AggregatorPutRowsRequest;
+import org.ruvale.wire.AggregatorPutRowsResponse;
 import org.ruvale.wire.AggregatorRowRequest;
 import org.ruvale.wire.AggregatorRowResponse;
 import org.ruvale.wire.AggregatorRowServiceGrpc;
+import org.ruvale.wire.AggregatorSliceRowsKey;
+import org.ruvale.wire.AggregatorStagedHeader;
+import org.ruvale.wire.AggregatorUnknownRows;
 import org.ruvale.wire.ControlWatermark;
 
-/** Forwards the rows of the sites that this worker owns to the other workers of its operator. */
+/**
+ * Runs the permutation's first pass on the sites that this worker owns, for the other workers of
+ * its operator.
+ */
 public final class RowService extends AggregatorRowServiceGrpc.AggregatorRowServiceImplBase {
-  private static final int CHUNK_OVERHEAD_BYTES = 64;
+  private static final int WORDS_PER_MESSAGE = 1 << 17;
 
-  private record SiteRowsKey(ByteString rowSetId, String site) {}
-
+  private final NodeContext context;
   private final Worker worker;
   private final OpenAttempts attempts;
   private final Counter forwardedBytes;
   private final Counter sentBytes;
 
-  /** The other workers' rows of the sites that this worker fetches. */
-  private final Cache<SiteRowsKey, List<ChunkRows>> peerRows =
+  /** About 2 bytes for each row of the sites that this worker owns. */
+  private final Cache<AggregatorSliceRowsKey, SliceRows> sliceRows =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(Runtime.getRuntime().maxMemory() / 50)
-          .weigher((SiteRowsKey _, List<ChunkRows> chunks) ->
-              CHUNK_OVERHEAD_BYTES * (chunks.size() + 3)
-                  + chunks.stream().mapToInt(ChunkRows::countBytes).sum())
+          .weigher((AggregatorSliceRowsKey _, SliceRows rows) -> rows.countBytes())
           .build();
 
-  public RowService(Worker worker, OpenAttempts attempts) {
+  public RowService(NodeContext context, Worker worker, OpenAttempts attempts) {
+    this.context = context;
     this.worker = worker;
     this.attempts = attempts;
     forwardedBytes = worker.metrics().counter("ruvale.aggregator.forwarded.bytes");
@@ -59,7 +70,9 @@ public final class RowService extends AggregatorRowServiceGrpc.AggregatorRowServ
 
   /** Another operator would get its second share of a column. */
   public static AccessPolicy createAccessPolicy(Principal self) {
-    return new AccessPolicy().allowPeers(AggregatorRowServiceGrpc.getReadRowsMethod(), self);
+    return new AccessPolicy()
+        .allowPeers(AggregatorRowServiceGrpc.getReadRowsMethod(), self)
+        .allowPeers(AggregatorRowServiceGrpc.getPutSliceRowsMethod(), self);
   }
 
   @Override
@@ -83,6 +96,24 @@ public final class RowService extends AggregatorRowServiceGrpc.AggregatorRowServ
         });
   }
 
+  @Override
+  public void putSliceRows(
+      AggregatorPutRowsRequest request, StreamObserver<AggregatorPutRowsResponse> observer) {
+    ResponseStreams.sendResponses(
+        observer,
+        worker.computeThreads(),
+        sink -> {
+          QueryAttempt attempt = attempts.awaitAttempt(request.getAttemptId());
+          for (AggregatorPutRowsRequest.Entry entry : request.getEntriesList()) {
+            int site = context.network().getSitePosition(entry.getKey().getSite());
+            SliceRows rows = SliceRows.decodeRows(site, entry.getIndexesList());
+            attempt.getSliceRows().put(entry.getKey(), rows);
+            sliceRows.put(entry.getKey(), rows);
+          }
+          sink.accept(AggregatorPutRowsResponse.getDefaultInstance());
+        });
+  }
+
   private void sendRows(AggregatorRowRequest request, Consumer<AggregatorRowResponse> sink) {
     QueryAttempt attempt = attempts.awaitAttempt(request.getAttemptId());
     LoadedQuery query = attempt.getQuery().join();
@@ -94,52 +125,79 @@ public final class RowService extends AggregatorRowServiceGrpc.AggregatorRowServ
             .map(site -> NetworkState.getWatermark(query.epoch(), site))
             .toList();
     List<Column> columns =
-        request.getColumnsList().stream()
-            .map(column -> query.columns().get(column.getColumnIndex()))
-            .toList();
+        request.getGroupsList().stream().flatMap(x -> listColumns(query, x).stream()).toList();
     SessionFetches fetches = attempt.getFetches().join();
     var _ = fetches.fetchColumns(sites, columns);
-    BitSet unknownIndexes = new BitSet();
-    var rowsBySite =
-        Lists.partition(listRows(request, unknownIndexes), request.getRowSetIdsCount());
-    if (!unknownIndexes.isEmpty()) {
-      ByteString indexes = ByteString.copyFrom(unknownIndexes.toByteArray());
-      sink.accept(AggregatorRowResponse.newBuilder().setUnknownSiteRows(indexes).build());
+    AggregatorUnknownRows unknown = retainSliceRows(request, attempt.getSliceRows());
+    if (unknown.getKeysCount() > 0) {
+      sink.accept(AggregatorRowResponse.newBuilder().setUnknownRows(unknown).build());
       return;
     }
-    for (int site = 0; site < sites.size(); site++) {
-      List<List<ChunkShare>> chunksByColumn = fetches.awaitIntactChunks(sites.get(site), columns);
-      for (int column = 0; column < columns.size(); column++) {
-        var packed = new PackedColumn(query, request.getColumns(column), rowsBySite.get(site));
-        List<ChunkShare> chunks = chunksByColumn.get(column);
-        for (int index = 0; index < chunks.size(); index++) {
-          AggregatorPackedChunk chunk = packed.packChunk(chunks.get(index), index);
-          forwardedBytes.increment(chunk.getWords().size());
-          sentBytes.increment(chunk.getWords().size());
-          sink.accept(AggregatorRowResponse.newBuilder().setChunk(chunk).build());
-        }
+    for (ControlWatermark site : sites) {
+      int position = context.network().getSitePosition(site.getSite());
+      for (AggregatorRowRequest.Group group : request.getGroupsList()) {
+        List<Column> groupColumns = listColumns(query, group);
+        var shares = new SiteContribution(position, fetches.awaitIntactChunks(site, groupColumns));
+        List<SliceRows> slices =
+            listKeys(group, site.getSite()).stream().map(attempt.getSliceRows()::get).toList();
+        StagedRows staged =
+            StagedRows.stageRows(
+                position,
+                slices,
+                shares.listSourceChunks(groupColumns),
+                ColumnGroup.countPlanes(groupColumns));
+        Failpoints.corruptBit("aggregator.staged-rows", staged.words());
+        sendStagedRows(staged, shares.listChunkDigests(), sink);
       }
     }
   }
 
-  /** Returns the rows of each site in each row set, and marks those that are unknown. */
-  private List<List<ChunkRows>> listRows(AggregatorRowRequest request, BitSet unknownIndexes) {
-    List<List<ChunkRows>> allRows = new ArrayList<>();
+  /** Adds the cached rows of the request's slices to {@code retained}, and returns the others. */
+  private AggregatorUnknownRows retainSliceRows(
+      AggregatorRowRequest request, Map<AggregatorSliceRowsKey, SliceRows> retained) {
+    Set<AggregatorSliceRowsKey> unknownKeys = new LinkedHashSet<>();
     for (String site : request.getSitesList()) {
-      for (ByteString rowSetId : request.getRowSetIdsList()) {
-        SiteRowsKey key = new SiteRowsKey(rowSetId, site);
-        List<ChunkRows> chunks = peerRows.getIfPresent(key);
-        if (chunks == null && request.containsSiteRows(allRows.size())) {
-          chunks =
-              request.getSiteRowsOrThrow(allRows.size()).getChunksList().stream()
-                  .map(ChunkRows::decodeRows)
-                  .toList();
-          peerRows.put(key, chunks);
+      for (AggregatorRowRequest.Group group : request.getGroupsList()) {
+        for (AggregatorSliceRowsKey key : listKeys(group, site)) {
+          if (retained.computeIfAbsent(key, sliceRows::getIfPresent) == null) {
+            unknownKeys.add(key);
+          }
         }
-        unknownIndexes.set(allRows.size(), chunks == null);
-        allRows.add(chunks == null ? List.of() : chunks);
       }
     }
-    return allRows;
+    return AggregatorUnknownRows.newBuilder().addAllKeys(unknownKeys).build();
+  }
+
+  private void sendStagedRows(
+      StagedRows staged, List<ByteString> chunkDigests, Consumer<AggregatorRowResponse> sink) {
+    long[] words = staged.words();
+    var header =
+        AggregatorStagedHeader.newBuilder()
+            .addAllChunkDigests(chunkDigests)
+            .addAllBitCounts(staged.bitCounts())
+            .setPlaneWordCount(words.length / staged.bitCounts().size());
+    sink.accept(AggregatorRowResponse.newBuilder().setHeader(header).build());
+    for (int first = 0; first < words.length; first += WORDS_PER_MESSAGE) {
+      int wordCount = Math.min(WORDS_PER_MESSAGE, words.length - first);
+      ByteBuffer bytes = ByteBuffer.allocate(wordCount * Long.BYTES);
+      bytes.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(words, first, wordCount);
+      forwardedBytes.increment(bytes.capacity());
+      sentBytes.increment(bytes.capacity());
+      sink.accept(
+          AggregatorRowResponse.newBuilder()
+              .setWords(UnsafeByteOperations.unsafeWrap(bytes.array()))
+              .build());
+    }
+  }
+
+  private static List<Column> listColumns(LoadedQuery query, AggregatorRowRequest.Group group) {
+    return group.getColumnIndexesList().stream().map(query.columns()::get).toList();
+  }
+
+  private static List<AggregatorSliceRowsKey> listKeys(
+      AggregatorRowRequest.Group group, String site) {
+    return group.getSliceKeysList().stream()
+        .map(key -> AggregatorSliceRowsKey.newBuilder().setSliceKey(key).setSite(site).build())
+        .toList();
   }
 }

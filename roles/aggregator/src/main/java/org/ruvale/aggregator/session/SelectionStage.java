@@ -4,22 +4,21 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.session.CohortPlanner.Selected;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.SelectedChunk;
 
 /** Permutes and replicates a lease's new shares, and applies the plan's selection. */
 record SelectionStage(Task task, InputPlan plan, LeaseAdmission admission, BatchRunner runner) {
-  List<Selected> selectPersons(List<SiteContribution> contributions, PhaseTimer timer) {
+  List<Selected> selectPersons(FetchedShares fetched, PhaseTimer timer) {
     boolean fitsCache = plan.missingBytes() <= runner.worker().sliceCache().getMaxBytes() / 3 * 2;
-    int partyIndex = runner.assignment().partyIndex();
+
     BatchInputs inputs =
         new BatchInputs(
             task,
             plan,
             admission.inventory(),
-            runner.compute(() -> new PermutedShares(task, plan, partyIndex, contributions)),
+            runner.compute(() -> new PermutedShares(fetched)),
             admission.choices().getGeneration(),
             fitsCache ? Set.copyOf(admission.choices().getAdmittedColumnsList()) : Set.of(),
             new ConcurrentHashMap<>());

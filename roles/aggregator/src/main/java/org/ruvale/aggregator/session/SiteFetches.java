@@ -41,13 +41,14 @@ public final class SiteFetches {
   }
 
   private void startFetches(List<ControlWatermark> sites, Runnable checkActive) {
-    addFetches(sites, live.requestContributions(task, sites, heldColumns, checkActive));
+    var futures = live.requestContributions(task, sites, heldColumns, checkActive);
+    for (int i = 0; i < sites.size(); i++) {
+      addFetch(sites.get(i), futures.get(i));
+    }
   }
 
-  void addFetches(List<ControlWatermark> sites, List<CompletableFuture<SiteContribution>> futures) {
-    for (int i = 0; i < sites.size(); i++) {
-      fetches.put(sites.get(i), futures.get(i));
-    }
+  void addFetch(ControlWatermark site, CompletableFuture<SiteContribution> contribution) {
+    fetches.put(site, contribution);
   }
 
   /** Starts a fetch that fails as soon as all replicas miss their probes. */

@@ -8,7 +8,6 @@ import java.util.List;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.layout.Chunk;
 import org.ruvale.aggregator.layout.EpochLayout;
-import org.ruvale.aggregator.layout.RowSet;
 import org.ruvale.aggregator.layout.Shard;
 import org.ruvale.aggregator.layout.ShardLayout;
 import org.ruvale.aggregator.layout.Slice;
@@ -17,13 +16,11 @@ import org.ruvale.wire.ControlWatermark;
 /**
  * The chunks that a lease evaluates.
  *
- * @param rowSets the site rows of the triple's home chunks, which include {@code chunks}
  * @param chunkingDigest determines the persons and the records of each chunk of the layout
  */
 public record Task(
     LoadedQuery query,
     List<Chunk> chunks,
-    List<RowSet> rowSets,
     int layoutChunkCount,
     int batchSlotCount,
     HashCode chunkingDigest) {
@@ -39,7 +36,6 @@ public record Task(
     return new Task(
         query,
         home.chunks().stream().filter(x -> layout.containsChunk(leased, x.index())).toList(),
-        home.rowSets(),
         layout.getChunkCount(),
         layout.getBatchSlotCount(),
         chunking.hash());
@@ -58,7 +54,7 @@ public record Task(
   }
 
   Task replaceChunks(List<Chunk> otherChunks) {
-    return new Task(query, otherChunks, rowSets, layoutChunkCount, batchSlotCount, chunkingDigest);
+    return new Task(query, otherChunks, layoutChunkCount, batchSlotCount, chunkingDigest);
   }
 
   List<Slice> listSlices() {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.ruvale.layout.LayoutReader;
 import org.ruvale.layout.RowIds;
 import org.ruvale.layout.Segment;
 import org.ruvale.layout.SegmentBuilder;
+import org.ruvale.sharing.ColumnSharing;
 import org.ruvale.wire.ControlEpoch;
 import org.ruvale.wire.LayoutManifest;
 import org.ruvale.wire.LayoutTombstones;
@@ -118,14 +120,20 @@ class LayoutCacheTest {
       assertThat(readBytes.get())
           .as("the file's head, and 6 bytes a slot")
           .isLessThan((4 << 20) + 6 * 440_000);
-      for (RowSet rowSet : cache.getShard(epoch, shard).join().rowSets()) {
-        List<ChunkRows> chunks = rowSet.getChunks(1);
-        for (int chunk = 0; chunk < chunks.size(); chunk++) {
-          ChunkRows rows = chunks.get(chunk);
-          for (int entry = 0; entry < rows.masks().length; entry++) {
-            coveredWords[chunk * ChunkRows.CHUNK_WORDS + rows.wordIndexes()[entry]] ^=
-                rows.masks()[entry];
-          }
+      List<Slice> slices =
+          cache.getShard(epoch, shard).join().chunks().stream()
+              .flatMap(x -> x.slices().stream())
+              .toList();
+      for (int chunk = 0; chunk < ColumnSharing.getChunkCount(personCount); chunk++) {
+        int chunkIndex = chunk;
+        List<long[]> digits = new ArrayList<>(List.of(new long[1][ChunkRows.CHUNK_WORDS]));
+        Slice.listStagingIndexes(slices)
+            .forEach(x -> x.incrementRowCounters(1, chunkIndex, digits));
+        int firstWord = chunk * ChunkRows.CHUNK_WORDS;
+        for (int word = firstWord;
+            word < Math.min(coveredWords.length, firstWord + ChunkRows.CHUNK_WORDS);
+            word++) {
+          coveredWords[word] ^= digits.getFirst()[word - firstWord];
         }
       }
     }

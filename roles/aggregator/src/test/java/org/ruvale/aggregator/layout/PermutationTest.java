@@ -43,14 +43,18 @@ public class PermutationTest {
         IntStream.range(0, 3).mapToObj(i -> createSegment(i, maxPersonCount, random)).toList();
     EpochLayout layout = createLayout(segments, maxSlotCount);
     List<SourceChunk> chunks = createChunks(planeCount);
-    for (boolean isPacked : List.of(false, true)) {
+    for (int firstForwardedSite : List.of(0, 1, 2)) {
       List<List<Integer>> actualPersons = new ArrayList<>();
       for (int position = 0; position < 3; position++) {
         ShardLayout shard = layout.loadShard(TestShards.createShard(3, position));
+        List<Slice> slices = shard.chunks().stream().flatMap(x -> x.slices().stream()).toList();
         var permutation =
             new Permutation(
-                shard.chunks().stream().flatMap(chunk -> chunk.slices().stream()).toList(),
-                isPacked ? chunks.stream().map(chunk -> packChunk(chunk, shard)).toList() : chunks,
+                slices,
+                chunks.stream().filter(chunk -> chunk.site() < firstForwardedSite).toList(),
+                IntStream.range(firstForwardedSite, EXCLUDED_SITE)
+                    .mapToObj(site -> stageRows(site, slices, chunks, planeCount))
+                    .toList(),
                 planeCount);
         shard.chunks().forEach(chunk -> readPersons(chunk, permutation, planeCount, actualPersons));
       }
@@ -73,7 +77,18 @@ public class PermutationTest {
             plane -> readCount.incrementAndGet() <= 2 ? plane : chunk.planes().getFirst());
     chunks.set(0, new SourceChunk(chunk.site(), chunk.chunkIndex(), planes));
     List<Slice> slices = shard.chunks().stream().flatMap(x -> x.slices().stream()).toList();
-    var permutation = new Permutation(slices, chunks, 2);
+    var permutation = new Permutation(slices, chunks, List.of(), 2);
+
+    assertThatThrownBy(() -> slices.forEach(permutation::takePlanes))
+        .isInstanceOf(CorruptShareException.class);
+  }
+
+  @Test
+  void detectsAStagedPlaneThatChangesOnItsWay() throws IOException {
+    List<Slice> slices = createLayoutChunks().stream().flatMap(x -> x.slices().stream()).toList();
+    StagedRows staged = stageRows(0, slices, createChunks(2), 2);
+    staged.words()[0] ^= 1;
+    var permutation = new Permutation(slices, List.of(), List.of(staged), 2);
 
     assertThatThrownBy(() -> slices.forEach(permutation::takePlanes))
         .isInstanceOf(CorruptShareException.class);
@@ -91,13 +106,13 @@ public class PermutationTest {
             .flatMap(chunk -> chunk.slices().stream())
             .toList();
     List<SourceChunk> chunks = createChunks(3);
-    var all = new Permutation(slices, chunks, 3);
+    var all = new Permutation(slices, chunks, List.of(), 3);
     Map<Slice, List<long[]>> expectedPlanes = Maps.toMap(slices, all::takePlanes);
 
     for (int run = 0; run < 20; run++) {
       Random subsetRandom = new Random(run / 2);
       List<Slice> subset = slices.stream().filter(_ -> subsetRandom.nextInt(3) == 0).toList();
-      var permutation = new Permutation(subset, chunks, 3);
+      var permutation = new Permutation(subset, chunks, List.of(), 3);
       for (Slice slice : subset) {
         assertThat(permutation.takePlanes(slice))
             .containsExactlyElementsOf(expectedPlanes.get(slice));
@@ -127,21 +142,14 @@ public class PermutationTest {
     return new EpochLayout(liveMasks, maxSlotCount, new SliceLoader(Runnable::run));
   }
 
-  /** Keeps only the rows of {@code shard}, as the worker that forwards the chunk does. */
-  private static SourceChunk packChunk(SourceChunk chunk, ShardLayout shard) {
-    List<ChunkRows> rows =
-        shard.rowSets().stream()
-            .flatMap(
-                rowSet -> rowSet.getChunks(chunk.site()).stream().skip(chunk.chunkIndex()).limit(1))
-            .map(part -> ChunkRows.decodeRows(part.encodeRows()))
-            .toList();
-    List<PlaneView> planes = new ArrayList<>();
-    for (PlaneView plane : chunk.planes()) {
-      long[] packed = new long[1 + ChunkRows.countPackedWords(rows)];
-      ChunkRows.packPlane(rows, plane, packed, 1);
-      planes.add(new PlaneView(packed, 1, packed.length - 1, rows));
-    }
-    return new SourceChunk(chunk.site(), chunk.chunkIndex(), planes);
+  /** Runs the first pass as the site's row owner does. */
+  private static StagedRows stageRows(
+      int site, List<Slice> slices, List<SourceChunk> chunks, int planeCount) {
+    return StagedRows.stageRows(
+        site,
+        slices.stream().map(slice -> SliceRows.decodeRows(site, slice.encodeRows(site))).toList(),
+        chunks.stream().filter(chunk -> chunk.site() == site).toList(),
+        planeCount);
   }
 
   private static int computeValue(int site, int row, int planeCount) {

@@ -48,7 +48,6 @@ class ShareInventoryTest {
             new LoadedQuery(
                 null, null, epoch.build(), null, null, columns, null, new BitSet(), null),
             chunks,
-            null,
             1,
             64,
             null),

@@ -1,0 +1,17 @@
+package org.ruvale.aggregator.session;
+
+import java.util.List;
+import org.ruvale.aggregator.column.Column;
+import org.ruvale.aggregator.column.SiteContribution;
+
+/**
+ * This operator's 2-of-2 shares of a lease's missing columns. Each site is in one of the two lists.
+ *
+ * @param heldColumns the columns of each contribution
+ * @param contributions all rows of the sites that this worker has fetched or computed itself
+ */
+record FetchedShares(
+    List<Column> heldColumns,
+    List<ColumnGroup> groups,
+    List<SiteContribution> contributions,
+    List<ForwardedSite> forwardedSites) {}

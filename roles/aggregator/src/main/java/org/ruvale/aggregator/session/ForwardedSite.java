@@ -1,0 +1,16 @@
+package org.ruvale.aggregator.session;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import org.ruvale.aggregator.column.Column;
+import org.ruvale.aggregator.layout.StagedRows;
+
+/**
+ * A site's shares as its row owner has sent them.
+ *
+ * @param chunkDigests see {@link SiteContribution#listChunkDigests}
+ * @param rowsByGroup for each {@link ColumnGroup}
+ */
+record ForwardedSite(
+    int sitePosition, Map<Column, ByteString> chunkDigests, List<StagedRows> rowsByGroup) {}
