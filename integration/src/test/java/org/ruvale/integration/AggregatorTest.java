@@ -162,7 +162,7 @@ class AggregatorTest {
         assertThat(attempt.computeOutput(winners)).isEqualTo(expected);
       }
       assertFailures(attempt.runRelease(List.of(bothHalves, first.getLast())), "twice");
-      assertFailures(attempt.runRelease(List.of(first.getFirst())), "No shard counts");
+      assertFailures(attempt.runRelease(List.of(first.getFirst())), "No lease counts");
       // A failed release loses no sum.
       assertThat(attempt.computeOutput(first.reversed())).isEqualTo(expected);
     }

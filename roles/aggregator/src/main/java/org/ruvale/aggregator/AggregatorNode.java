@@ -20,10 +20,10 @@ import org.ruvale.aggregator.session.ContributionSource;
 import org.ruvale.aggregator.session.DebitVerifier;
 import org.ruvale.aggregator.session.LiveContributions;
 import org.ruvale.aggregator.session.OpenAttempts;
+import org.ruvale.aggregator.session.QueryLoader;
 import org.ruvale.aggregator.session.RowClient;
 import org.ruvale.aggregator.session.RowService;
 import org.ruvale.aggregator.session.SessionService;
-import org.ruvale.aggregator.session.TaskLoader;
 import org.ruvale.aggregator.session.Worker;
 import org.ruvale.aggregator.session.WorkerLoad;
 import org.ruvale.aggregator.standby.StandbyContributions;
@@ -111,7 +111,7 @@ public final class AggregatorNode implements RoleServer {
         new Worker(
             context.self().name(),
             network,
-            new TaskLoader(context, control, layouts),
+            new QueryLoader(context, control, layouts),
             new Scheduler(
                 settings, context.ticker(), () -> network.getDelays(context.self().organization())),
             new ContributionSource(

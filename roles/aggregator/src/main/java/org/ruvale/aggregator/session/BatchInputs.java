@@ -28,7 +28,7 @@ import org.ruvale.node.Failpoints;
  * @param pendingEntries those shares, until {@link #publishEntries}
  */
 record BatchInputs(
-    Task task,
+    LeasedChunks leased,
     InputPlan plan,
     ShareInventory inventory,
     PermutedShares permutedShares,
@@ -63,7 +63,7 @@ record BatchInputs(
           new org.ruvale.circuit.Chunk(
               chunk.getSlotCount(),
               chunk.liveWords().length,
-              SharedPlane.wrapPublic(chunk.getOccupiedSlots(task.excludedSites())),
+              SharedPlane.wrapPublic(chunk.getOccupiedSlots(leased.excludedSites())),
               plan.getInputs(chunk).shape().hasEmptySlots(),
               SharedPlane.wrapPublic(chunk.liveWords()),
               columns,
@@ -82,7 +82,7 @@ record BatchInputs(
         for (int index : plan.getInputs(chunk).columns()) {
           if (!inventory.hasPlanes(index, slice)) {
             missing.add(new SliceColumn(slice, index));
-            Column column = task.columns().get(index);
+            Column column = leased.columns().get(index);
             List<long[]> planes = heldPlanes.get(index);
             for (int plane = 0; plane < column.getPlaneCount(); plane++) {
               long[] share = planes == null ? null : planes.get(plane);
@@ -96,7 +96,7 @@ record BatchInputs(
     Map<SliceColumn, List<SharedPlane>> newShares = new HashMap<>();
     int firstPlane = 0;
     for (SliceColumn key : missing) {
-      int endPlane = firstPlane + task.columns().get(key.column()).getPlaneCount();
+      int endPlane = firstPlane + leased.columns().get(key.column()).getPlaneCount();
       Entry entry = new Entry(generation, List.copyOf(replicated.subList(firstPlane, endPlane)));
       firstPlane = endPlane;
       newShares.put(key, entry.planes());

@@ -30,11 +30,11 @@ public final class CachePolicy {
   private final ColumnAdmission admission = new ColumnAdmission();
 
   /** Records a query's columns, and returns the indexes of those whose new shares are cached. */
-  List<Integer> admitColumns(Task task) {
-    List<Column> columns = task.columns();
+  List<Integer> admitColumns(LeasedChunks leased) {
+    List<Column> columns = leased.columns();
     return IntStream.range(0, columns.size())
         .filter(index ->
-            admission.admitColumn(columns.get(index), task.query().request().getAttemptId()))
+            admission.admitColumn(columns.get(index), leased.query().request().getAttemptId()))
         .boxed()
         .toList();
   }

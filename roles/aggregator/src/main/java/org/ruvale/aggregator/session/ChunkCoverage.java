@@ -17,22 +17,25 @@ final class ChunkCoverage {
 
   void addChunk(int chunkIndex) {
     if (chunkIndexes.get(chunkIndex)) {
-      throw new SessionFailure(Kind.TRANSIENT, "The shards count a chunk of the layout twice");
+      throw new SessionFailure(Kind.TRANSIENT, "The leases count a chunk of the layout twice");
     }
     chunkIndexes.set(chunkIndex);
   }
 
-  /** Adds all shards' chunks to those of shard 0, which fails unless it then has the layout's. */
-  void checkAtFirstShard(boolean isFirstShard, List<PeerStream> shardStreams) {
-    for (PeerStream stream : shardStreams) {
-      if (isFirstShard) {
+  /**
+   * Adds all triples' chunks to those of the first triple, which fails unless it then has the
+   * layout's.
+   */
+  void checkAtFirstTriple(boolean isFirstTriple, List<PeerStream> sumStreams) {
+    for (PeerStream stream : sumStreams) {
+      if (isFirstTriple) {
         BitSet.valueOf(stream.receiveMessage()).stream().forEach(this::addChunk);
       } else {
         stream.sendMessage(chunkIndexes.toByteArray());
       }
     }
-    if (isFirstShard && chunkIndexes.nextClearBit(0) != layoutChunkCount) {
-      throw new SessionFailure(Kind.TRANSIENT, "No shard counts one of the layout's chunks");
+    if (isFirstTriple && chunkIndexes.nextClearBit(0) != layoutChunkCount) {
+      throw new SessionFailure(Kind.TRANSIENT, "No lease counts one of the layout's chunks");
     }
   }
 }

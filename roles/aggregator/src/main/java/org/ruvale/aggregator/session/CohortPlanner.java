@@ -14,24 +14,24 @@ import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.wire.ControlQuery;
 
-/** Opens the capacities of a shard's chunks, and gives each chunk its cheapest route. */
-record CohortPlanner(Task task, QueryCircuit circuit) {
+/** Opens the capacities of a lease's chunks, and gives each chunk its cheapest route. */
+record CohortPlanner(LeasedChunks leased, QueryCircuit circuit) {
   /** A chunk of the layout, and this worker's shares of it after the selection. */
   record Selected(Chunk source, SelectedChunk shares) {}
 
   boolean hasCapacities() {
-    return task.chunks().stream().anyMatch(this::hasCapacity);
+    return leased.chunks().stream().anyMatch(this::hasCapacity);
   }
 
   /** Chunks of another size would have other paddings, which is a second release. */
   boolean areCapacitiesDebited(ControlQuery debit) {
-    return debit.getBatchSlotCount() == 0 || debit.getBatchSlotCount() == task.batchSlotCount();
+    return debit.getBatchSlotCount() == 0 || debit.getBatchSlotCount() == leased.batchSlotCount();
   }
 
-  /** Samples for the whole layout, so that a chunk's padding does not depend on the shards. */
+  /** Samples for the whole layout, so that a chunk's padding does not depend on the leases. */
   List<Padding> samplePaddings(Party party, SecretBytes operatorNoiseKey) {
     return circuit.samplePaddings(
-        party, task.layoutChunkCount(), operatorNoiseKey, task.chunkingDigest().asBytes());
+        party, leased.layoutChunkCount(), operatorNoiseKey, leased.chunkingDigest().asBytes());
   }
 
   /**
@@ -67,7 +67,7 @@ record CohortPlanner(Task task, QueryCircuit circuit) {
   }
 
   private byte[] getPlanDigest() {
-    return task.query().plan().digest().asBytes();
+    return leased.query().plan().digest().asBytes();
   }
 
   private boolean hasCapacity(Chunk chunk) {

@@ -14,18 +14,19 @@ import org.ruvale.aggregator.layout.Slice;
  */
 record ColumnGroup(List<Integer> indexes, List<Column> columns, List<Slice> slices) {
   /** Groups the missing columns of which {@code partyIndex} holds a share. */
-  static List<ColumnGroup> groupColumns(Task task, InputPlan plan, int partyIndex) {
+  static List<ColumnGroup> groupColumns(LeasedChunks leased, InputPlan plan, int partyIndex) {
     Map<List<Slice>, List<Integer>> indexesBySlices = new LinkedHashMap<>();
     plan.missingSlicesByColumn()
         .forEach((index, slices) -> {
-          if (task.columns().get(index).absentParty() != partyIndex) {
+          if (leased.columns().get(index).absentParty() != partyIndex) {
             indexesBySlices.computeIfAbsent(slices, _ -> new ArrayList<>()).add(index);
           }
         });
     List<ColumnGroup> groups = new ArrayList<>();
     indexesBySlices.forEach((slices, indexes) ->
         groups.add(
-            new ColumnGroup(indexes, indexes.stream().map(task.columns()::get).toList(), slices)));
+            new ColumnGroup(
+                indexes, indexes.stream().map(leased.columns()::get).toList(), slices)));
     return groups;
   }
 

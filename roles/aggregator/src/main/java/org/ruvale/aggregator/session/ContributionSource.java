@@ -10,32 +10,32 @@ import org.ruvale.wire.ControlWatermark;
 /** Fetches the sites' 2-of-2 shares in row order, with standby shares as the fallback. */
 public record ContributionSource(LiveContributions live, StandbyContributions standby) {
   /**
-   * Returns the shares of each site in {@code task.watermarks()}, or throws a {@code
+   * Returns the shares of each site in {@code leased.watermarks()}, or throws a {@code
    * SessionFailure}. All three workers call it at the same step with the same {@code plan}, so it
    * may communicate over {@code channel}.
    */
   FetchedShares collectContributions(
-      Task task, InputPlan plan, RowExchange exchange, TripleChannel channel) {
+      LeasedChunks leased, InputPlan plan, RowExchange exchange, TripleChannel channel) {
     List<Column> columns =
-        plan.missingSlicesByColumn().keySet().stream().map(task.columns()::get).toList();
+        plan.missingSlicesByColumn().keySet().stream().map(leased.columns()::get).toList();
     if (columns.isEmpty()) {
 
       return new FetchedShares(List.of(), List.of(), List.of(), List.of());
     }
     List<Column> heldColumns =
         columns.stream().filter(column -> column.absentParty() != channel.getPartyIndex()).toList();
-    SiteFetches fetches = new SiteFetches(live, task, heldColumns, channel);
+    SiteFetches fetches = new SiteFetches(live, leased, heldColumns, channel);
     StandbyContributions.Fallback fallback =
-        standby.createFallback(task, columns, channel, fetches);
+        standby.createFallback(leased, columns, channel, fetches);
 
     // A triple decides alone whether to replace a site, so it also fetches such sites itself.
     List<ControlWatermark> sitesWithoutStandby =
-        task.watermarks().stream().filter(site -> !fallback.hasShares(site)).toList();
-    List<ColumnGroup> groups = ColumnGroup.groupColumns(task, plan, channel.getPartyIndex());
+        leased.watermarks().stream().filter(site -> !fallback.hasShares(site)).toList();
+    List<ColumnGroup> groups = ColumnGroup.groupColumns(leased, plan, channel.getPartyIndex());
     RowExchange.Requests requests = exchange.requestRows(sitesWithoutStandby, heldColumns, groups);
     requests.ownSites().forEach(fetches::addFetch);
     List<ControlWatermark> localSites =
-        task.watermarks().stream()
+        leased.watermarks().stream()
             .filter(site -> fetches.isStarted(site) || !sitesWithoutStandby.contains(site))
             .toList();
     var evaluations = fallback.startEvaluations();

@@ -16,7 +16,10 @@ import org.ruvale.mpc.party.Party;
  * number {@code c * derivations.size() + d} is derivation d of chunk c.
  */
 record DerivationBuilder(
-    Task task, List<Derivation> derivations, List<PlannedChunk> chunks, ShareInventory inventory) {
+    LeasedChunks leased,
+    List<Derivation> derivations,
+    List<PlannedChunk> chunks,
+    ShareInventory inventory) {
   /** Bounds the cores that queries lose. */
   private static final int LANE_COUNT = 3;
 
@@ -61,7 +64,7 @@ record DerivationBuilder(
   /** Joined chunks are too small, and a circuit that reads none of the columns gains nothing. */
   private boolean canBuild(PlannedChunk chunk, Derivation derivation) {
     Chunk input = chunk.job().chunk();
-    return task.excludedSites().isEmpty()
+    return leased.excludedSites().isEmpty()
         && chunk.source().slices().size() == 1
         && Derivation.supportsSlotCount(input.slotCount())
         && !inventory.hasPlanes(

@@ -20,9 +20,9 @@ import org.ruvale.node.Failpoints;
  *
  * @param ticket null except on the leader
  */
-record EvaluationStage(Task task, BatchRunner runner, FairQueue.@Nullable Ticket ticket) {
+record EvaluationStage(LeasedChunks leased, BatchRunner runner, FairQueue.@Nullable Ticket ticket) {
   LeaseResult evaluateChunks(List<PlannedChunk> chunks) {
-    QueryCircuit circuit = task.query().circuit();
+    QueryCircuit circuit = leased.query().circuit();
     List<List<PlannedChunk>> batches = packBatches(chunks);
     FitUnits units = FitUnits.planUnits(runner, circuit, batches);
     List<BatchResult> results =
@@ -47,12 +47,12 @@ record EvaluationStage(Task task, BatchRunner runner, FairQueue.@Nullable Ticket
     }
     // A release would detect a corrupt sum too, but could not tell whose it is.
     var _ = SumChecksum.removeChecksum(sums.getSums());
-    return new LeaseResult(task, sums.getSums(), units, ticket);
+    return new LeaseResult(leased, sums.getSums(), units, ticket);
   }
 
   /** Only chunks with the same rounds form a batch, so that none waits for others' rounds. */
   private List<List<PlannedChunk>> packBatches(List<PlannedChunk> chunks) {
-    QueryCircuit circuit = task.query().circuit();
+    QueryCircuit circuit = leased.query().circuit();
     long batchBytes =
         Batches.chooseBatchBytes(chunks.stream().mapToLong(PlannedChunk::getCostBytes).sum());
     List<List<PlannedChunk>> batches = new ArrayList<>();

@@ -22,9 +22,9 @@ import org.ruvale.query.plan.FitPass;
 import org.ruvale.query.plan.Plan;
 
 /**
- * Runs a plan's model fits after its releases. In each Newton step every shard sums over its units,
- * and shard 0 adds the noise, opens the statistics and passes them on. All workers then compute the
- * same next step.
+ * Runs a plan's model fits after its releases. In each Newton step every triple sums over its
+ * units, and the first triple adds the noise, opens the statistics and passes them on. All workers
+ * then compute the same next step.
  */
 final class FitStage {
   private static final int PREFERRED_LANE_COUNT = 6;
@@ -37,7 +37,7 @@ final class FitStage {
   private final BatchRunner runner;
   private final FairQueue.@Nullable Ticket ticket;
   private final SumLinks sumLinks;
-  private final boolean isFirstShard;
+  private final boolean isFirstTriple;
   private final FitUnits units;
 
   /** The words from {@code from} to {@code to} of all units. */
@@ -47,7 +47,7 @@ final class FitStage {
    * Keeps {@code units} without a copy; each batch copies one part at a time.
    *
    * @param ticket null except on the leader. A pass holds the scheduler's permits only while its
-   *     own shard computes, so shards that wait for each other cannot deadlock.
+   *     own triple computes, so triples that wait for each other cannot deadlock.
    */
   FitStage(
       LoadedQuery query,
@@ -62,15 +62,16 @@ final class FitStage {
     this.units = units;
     circuit = query.circuit();
     plan = query.plan();
-    isFirstShard = sumLinks.isFirstTriple();
+    isFirstTriple = sumLinks.isFirstTriple();
   }
 
   /**
    * Returns the shares of the whole output. The fits are public, so the gateway's comparison of the
    * shares also checks that the three workers agree on them.
    *
-   * @param released the output of the releases; like the result, it is present only on shard 0
-   * @param sums on shard 0, the partial totals of all shards
+   * @param released the output of the releases; like the result, it is present only on the first
+   *     triple
+   * @param sums on the first triple, the partial totals of all triples
    */
   Optional<SharedPlane> appendFits(Optional<SharedPlane> released, PartialSums sums) {
     Supplier<long[]> totals =
@@ -102,7 +103,7 @@ final class FitStage {
                 return openPass(
                     pass,
                     () -> {
-                      if (!isFirstShard) {
+                      if (!isFirstTriple) {
                         return new long[0];
                       }
                       long[] shares = totals.get();
@@ -116,11 +117,14 @@ final class FitStage {
             PlanFits.appendFits(plan, x.previous(), fits)));
   }
 
-  /** Samples the noise while {@code sumTotals} gives shard 0 its shares of the pass's totals. */
+  /**
+   * Samples the noise while {@code sumTotals} gives the first triple its shares of the pass's
+   * totals.
+   */
   private long[] openPass(FitPass pass, Supplier<long[]> sumTotals) {
     byte[] contentDigest = query.epoch().getContentDigest().toByteArray();
     Optional<CompletableFuture<long[]>> noise =
-        isFirstShard
+        isFirstTriple
             ? Optional.of(
                 runner.startLane(party ->
                     circuit.sampleFitNoise(party, pass, runner.worker().noiseKey(), contentDigest)))

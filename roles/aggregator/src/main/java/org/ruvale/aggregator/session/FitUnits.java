@@ -15,7 +15,7 @@ import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.wire.AggregatorFailure.Kind;
 
 /**
- * The units of a shard's Newton fits. A cohort's size is secret until the debit, so no refusal can
+ * The units of a lease's Newton fits. A cohort's size is secret until the debit, so no refusal can
  * bound them. Those that do not fit into memory are therefore computed again in each step.
  *
  * @param retained grows as the other batches finish

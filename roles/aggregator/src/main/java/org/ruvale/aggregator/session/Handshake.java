@@ -15,7 +15,9 @@ import org.ruvale.mpc.party.Peer;
 import org.ruvale.wire.AggregatorFailure.Kind;
 import org.ruvale.wire.AggregatorHello;
 
-/** The three workers check that they compute the same task, and find their common cached shares. */
+/**
+ * The three workers check that they compute the same session, and find their common cached shares.
+ */
 record Handshake(ByteString digest, TripleChannel channel) {
   private static final int GENERATION_RANDOM_BITS = 21;
   private static final SecureRandom RANDOM = new SecureRandom();

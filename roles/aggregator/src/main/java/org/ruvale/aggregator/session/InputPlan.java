@@ -63,24 +63,24 @@ record InputPlan(
   record Estimate(long sentBytes, long missingBytes, Set<HashCode> claimedColumns) {}
 
   /** Compiles the chunks' circuits in parallel, unless they are cached. */
-  static InputPlan create(Task task, QueryCircuit circuit, ShareInventory inventory) {
+  static InputPlan create(LeasedChunks leased, QueryCircuit circuit, ShareInventory inventory) {
     Map<Chunk, ChunkInputs> inputsByChunk = new HashMap<>();
     SortedMap<Integer, List<Slice>> missingSlices = new TreeMap<>();
     long missingBytes = 0;
     double evaluationBytes = 0;
     List<Map<String, List<SharedPlane>>> derivedByChunk = new ArrayList<>();
     List<Shape> shapes = new ArrayList<>();
-    for (Chunk chunk : task.chunks()) {
+    for (Chunk chunk : leased.chunks()) {
       derivedByChunk.add(findDerived(chunk, circuit, inventory));
       shapes.add(
           new Shape(
               chunk.getSlotCount(),
-              chunk.hasEmptySlots(task.excludedSites()),
+              chunk.hasEmptySlots(leased.excludedSites()),
               derivedByChunk.getLast().keySet()));
     }
     shapes.stream().distinct().toList().parallelStream().forEach(circuit::listRequiredColumns);
     for (int index = 0; index < shapes.size(); index++) {
-      Chunk chunk = task.chunks().get(index);
+      Chunk chunk = leased.chunks().get(index);
       Shape shape = shapes.get(index);
       List<Integer> columns = List.copyOf(circuit.listRequiredColumns(shape));
       long chunkMissingBytes = 0;
@@ -89,7 +89,7 @@ record InputPlan(
           if (!inventory.hasPlanes(column, slice)) {
             missingSlices.computeIfAbsent(column, _ -> new ArrayList<>()).add(slice);
             chunkMissingBytes +=
-                computePlaneBytes(slice) * task.columns().get(column).getPlaneCount();
+                computePlaneBytes(slice) * leased.columns().get(column).getPlaneCount();
           }
         }
       }
@@ -110,25 +110,25 @@ record InputPlan(
   }
 
   /**
-   * Returns whether {@code task} replicates at most {@code maxBytes}, even if nothing is cached.
+   * Returns whether {@code leased} replicates at most {@code maxBytes}, even if nothing is cached.
    */
-  static boolean fitsWithoutCache(Task task, QueryCircuit circuit, long maxBytes) {
+  static boolean fitsWithoutCache(LeasedChunks leased, QueryCircuit circuit, long maxBytes) {
     long allColumnBytes =
-        task.listSlices().stream().mapToLong(InputPlan::computePlaneBytes).sum()
-            * task.columns().stream().mapToLong(Column::getPlaneCount).sum();
+        leased.listSlices().stream().mapToLong(InputPlan::computePlaneBytes).sum()
+            * leased.columns().stream().mapToLong(Column::getPlaneCount).sum();
     return allColumnBytes <= maxBytes
         || create(
-                    task,
+                    leased,
                     circuit,
-                    new ShareInventory(new SliceShareCache(0), task, circuit.listDerivations()))
+                    new ShareInventory(new SliceShareCache(0), leased, circuit.listDerivations()))
                 .missingBytes()
             <= maxBytes;
   }
 
-  Estimate getEstimate(Task task) {
+  Estimate getEstimate(LeasedChunks leased) {
     Set<HashCode> claimedColumns = new HashSet<>();
     missingSlicesByColumn.forEach((index, slices) -> {
-      Column column = task.columns().get(index);
+      Column column = leased.columns().get(index);
       if (column.isWide()
           && slices.stream().mapToLong(Slice::getPlaneWordCount).sum() >= MIN_CLAIMED_WORD_COUNT) {
         claimedColumns.add(column.digest());

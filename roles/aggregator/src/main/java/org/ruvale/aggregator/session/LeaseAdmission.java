@@ -42,21 +42,25 @@ record LeaseAdmission(
 
   /** Waits until the leader admits the lease, and exchanges the hellos. */
   static LeaseAdmission admitLease(
-      Session session, BatchRunner runner, Task task, AggregatorLease lease, QueryAttempt attempt) {
+      Session session,
+      BatchRunner runner,
+      LeasedChunks leased,
+      AggregatorLease lease,
+      QueryAttempt attempt) {
     Worker worker = session.worker();
-    LoadedQuery query = task.query();
+    LoadedQuery query = leased.query();
     Supplier<ShareInventory> createInventory =
-        () -> new ShareInventory(worker.sliceCache(), task, query.circuit().listDerivations());
+        () -> new ShareInventory(worker.sliceCache(), leased, query.circuit().listDerivations());
     // This also compiles the circuit, which the three workers thus do at the same time.
     InputPlan.Estimate estimate =
-        runner.compute(
-            () -> InputPlan.create(task, query.circuit(), createInventory.get()).getEstimate(task));
+        runner.compute(() ->
+            InputPlan.create(leased, query.circuit(), createInventory.get()).getEstimate(leased));
     session.channel().exchangeHeapSizes();
     session.timer().endPhase("load");
 
     var handshake =
         new Handshake(
-            query.extendDigest(lease, task.chunkingDigest().asBytes()), session.channel());
+            query.extendDigest(lease, leased.chunkingDigest().asBytes()), session.channel());
     if (!session.assignment().isLeader()) {
       Peer leader = session.assignment().getLeaderPeer();
       AggregatorHello choices = handshake.receiveHello(leader);
@@ -65,12 +69,12 @@ record LeaseAdmission(
           inventory, AggregatorHello.getDefaultInstance(), Map.of(leader, choices));
       return new LeaseAdmission(session, query.getAge(), inventory, choices, null);
     }
-    checkSize(runner, task.replaceChunks(attempt.listLeasedChunks()));
+    checkSize(runner, leased.replaceChunks(attempt.listLeasedChunks()));
     Permits permits = awaitPermits(session, query, lease, estimate);
     AggregatorHello choices =
         AggregatorHello.newBuilder()
             .setGeneration(Handshake.createGeneration())
-            .addAllAdmittedColumns(worker.cachePolicy().admitColumns(task))
+            .addAllAdmittedColumns(worker.cachePolicy().admitColumns(leased))
             .build();
     ShareInventory inventory = createInventory.get();
     handshake.agreeOnShares(inventory, choices, Map.of());
@@ -155,7 +159,7 @@ record LeaseAdmission(
   }
 
   /** The caches do not count, so leases that pass before the debit also pass in a rerun. */
-  private static void checkSize(BatchRunner runner, Task allLeases) {
+  private static void checkSize(BatchRunner runner, LeasedChunks allLeases) {
     QueryCircuit circuit = allLeases.query().circuit();
     long minHeapBytes = runner.channel().getMinHeapBytes();
     long maxBytes = runner.worker().scheduler().getMaxQueryBytes(minHeapBytes);

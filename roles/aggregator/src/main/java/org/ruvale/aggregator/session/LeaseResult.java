@@ -6,7 +6,8 @@ import org.ruvale.aggregator.schedule.FairQueue;
 /**
  * What a lease keeps for a release.
  *
- * @param sums this operator's shares of the totals over the task's chunks
+ * @param sums this operator's shares of the totals over the lease's chunks
  * @param ticket null except on the leader
  */
-record LeaseResult(Task task, long[] sums, FitUnits units, FairQueue.@Nullable Ticket ticket) {}
+record LeaseResult(
+    LeasedChunks leased, long[] sums, FitUnits units, FairQueue.@Nullable Ticket ticket) {}

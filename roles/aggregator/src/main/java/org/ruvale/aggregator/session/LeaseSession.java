@@ -65,28 +65,28 @@ final class LeaseSession {
   /** Evaluates the leased chunks, keeps their sums until the answer, and improves the caches. */
   void run() {
     LoadedQuery query = channel.awaitResult(attempt.getQuery());
-    Task task = worker.taskLoader().loadTask(query, lease, session.links());
-    chunks = task.chunks();
+    LeasedChunks leased = worker.queryLoader().loadChunks(query, lease, session.links());
+    chunks = leased.chunks();
     BatchRunner runner = session.createRunner(query, Math.max(1, lease.getRowOwnersCount()));
-    LeaseAdmission admission = LeaseAdmission.admitLease(session, runner, task, lease, attempt);
+    LeaseAdmission admission = LeaseAdmission.admitLease(session, runner, leased, lease, attempt);
     timer.endPhase("queue");
 
-    CohortPlanner planner = new CohortPlanner(task, query.circuit());
+    CohortPlanner planner = new CohortPlanner(leased, query.circuit());
     Optional<CompletableFuture<List<Padding>>> paddings =
         Optional.of(planner)
             .filter(CohortPlanner::hasCapacities)
             .map(_ -> runner.startLane(party -> planner.samplePaddings(party, worker.noiseKey())));
     InputPlan plan =
-        runner.compute(() -> InputPlan.create(task, query.circuit(), admission.inventory()));
+        runner.compute(() -> InputPlan.create(leased, query.circuit(), admission.inventory()));
     admission.reduceMemory(plan.missingBytes());
-    FetchedShares fetched = fetchMissingColumns(task, plan);
+    FetchedShares fetched = fetchMissingColumns(leased, plan);
     timer.endPhase("fetch");
 
     // The selection opens nothing, so it runs while the debit is committed.
     sendEvent(AggregatorEvent.newBuilder().setFetched(true));
     CompletableFuture<ControlQuery> debit = attempt.getDebit();
     List<Selected> selected =
-        new SelectionStage(task, plan, admission, runner).selectPersons(fetched, timer);
+        new SelectionStage(leased, plan, admission, runner).selectPersons(fetched, timer);
     admission.releaseColumns();
     timer.endPhase("select");
 
@@ -101,27 +101,27 @@ final class LeaseSession {
             .orElse(List.of());
     List<PlannedChunk> planned = runner.compute(() -> planner.planChunks(selected, capacities));
     LeaseResult evaluated =
-        new EvaluationStage(task, runner, admission.getTicket()).evaluateChunks(planned);
+        new EvaluationStage(leased, runner, admission.getTicket()).evaluateChunks(planned);
     timer.endPhase("evaluate");
     Failpoints.hit("aggregator.evaluated");
 
-    timer.logIfSlow(task, plan, planned);
+    timer.logIfSlow(leased, plan, planned);
 
     publishResult(evaluated, admission, plan);
     timer.restartTrace();
-    buildDerivations(task, planned, admission);
+    buildDerivations(leased, planned, admission);
     timer.endPhase("derive");
   }
 
-  private FetchedShares fetchMissingColumns(Task task, InputPlan plan) {
+  private FetchedShares fetchMissingColumns(LeasedChunks leased, InputPlan plan) {
     worker
         .metrics()
         .counter("ruvale.aggregator.replicated.bytes")
         .increment((double) plan.missingBytes());
     RowExchange exchange =
-        new RowExchange(session, channel.awaitResult(attempt.getFetches()), task, rowOwners);
+        new RowExchange(session, channel.awaitResult(attempt.getFetches()), leased, rowOwners);
     FetchedShares fetched =
-        worker.contributions().collectContributions(task, plan, exchange, channel);
+        worker.contributions().collectContributions(leased, plan, exchange, channel);
     Failpoints.hit("aggregator.fetched");
     return fetched;
   }
@@ -129,7 +129,7 @@ final class LeaseSession {
   /** Offers {@code evaluated} to the releases, and frees the lease's resources after the answer. */
   private void publishResult(LeaseResult evaluated, LeaseAdmission admission, InputPlan plan) {
     // A fit holds its columns during its steps, and those are work that other queries should avoid.
-    boolean hasFits = evaluated.task().query().hasFits();
+    boolean hasFits = evaluated.leased().query().hasFits();
     admission.retainMemory(hasFits ? plan.missingBytes() : 0);
     if (!hasFits) {
       removeWeight.run();
@@ -146,11 +146,12 @@ final class LeaseSession {
     admission.close();
   }
 
-  private void buildDerivations(Task task, List<PlannedChunk> planned, LeaseAdmission admission) {
-    BatchRunner runner = session.createRunner(task.query(), 1);
+  private void buildDerivations(
+      LeasedChunks leased, List<PlannedChunk> planned, LeaseAdmission admission) {
+    BatchRunner runner = session.createRunner(leased.query(), 1);
     var builder =
         new DerivationBuilder(
-            task, task.query().circuit().listDerivations(), planned, admission.inventory());
+            leased, leased.query().circuit().listDerivations(), planned, admission.inventory());
     BitSet builds = channel.shareLeaderChoice(() -> builder.claimBuilds(worker.cachePolicy()));
     List<CompletableFuture<Boolean>> runs = new ArrayList<>();
     for (List<Integer> laneBuilds : DerivationBuilder.partitionBuilds(builds)) {

@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -24,12 +23,12 @@ import org.ruvale.wire.ControlWatermark;
 public record LiveContributions(RowShareStore store) {
   /** Starts {@link RowShareStore#requestContributions} for the columns that this operator holds. */
   public List<CompletableFuture<SiteContribution>> requestContributions(
-      Task task,
+      LeasedChunks leased,
       List<ControlWatermark> watermarks,
       List<Column> heldColumns,
       Runnable checkActive) {
     return store.requestContributions(
-        new ShareRequest(task.query().request(), watermarks, heldColumns, checkActive));
+        new ShareRequest(leased.query().request(), watermarks, heldColumns, checkActive));
   }
 
   /**
@@ -52,7 +51,7 @@ public record LiveContributions(RowShareStore store) {
     contributions.forEach(site -> digestsBySite.put(site.sitePosition(), site.listChunkDigests()));
     for (ForwardedSite site : shares.forwardedSites()) {
       digestsBySite.put(
-          site.sitePosition(), Lists.transform(heldColumns, site.chunkDigests()::get));
+          site.sitePosition(), heldColumns.stream().map(site.chunkDigests()::get).toList());
     }
     byte[][] digests = new byte[Peer.values().length][];
     for (Peer peer : Peer.values()) {

@@ -1,5 +1,7 @@
 package org.ruvale.aggregator.session;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +28,8 @@ public final class OpenAttempts {
     CompletableFuture<QueryAttempt> entry =
         attemptsById.computeIfAbsent(id, _ -> new CompletableFuture<>());
     try {
-      return Uninterruptibles.getUninterruptibly(entry, GatewayCall.HEARTBEAT_TIMEOUT);
+      return requireNonNull(
+          Uninterruptibles.getUninterruptibly(entry, GatewayCall.HEARTBEAT_TIMEOUT));
     } catch (ExecutionException | TimeoutException e) {
       attemptsById.remove(id, entry);
       throw new SessionFailure(Kind.TRANSIENT, "The gateway has not opened the attempt");

@@ -45,11 +45,11 @@ final class PhaseTimer {
     totalDuration = totalDuration.plus(duration);
   }
 
-  void logIfSlow(Task task, InputPlan plan, List<PlannedChunk> chunks) {
+  void logIfSlow(LeasedChunks leased, InputPlan plan, List<PlannedChunk> chunks) {
     if (totalDuration.compareTo(SLOW_SESSION_DURATION) > 0) {
       LOGGER.info(
           "query {} was slow: {} ms, {} MB to send after the selection, {} MB of shares not cached",
-          task.query().request().getQueryId(),
+          leased.query().request().getQueryId(),
           millisByPhase,
           chunks.stream().mapToLong(chunk -> chunk.estimate().sentBytes()).sum() >> 20,
           plan.missingBytes() >> 20);

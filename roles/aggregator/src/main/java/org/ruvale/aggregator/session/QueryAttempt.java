@@ -54,7 +54,7 @@ final class QueryAttempt {
     queryId = request.getQueryId();
     query =
         CompletableFuture.supplyAsync(
-            () -> worker.taskLoader().loadQuery(request), Thread::startVirtualThread);
+            () -> worker.queryLoader().loadQuery(request), Thread::startVirtualThread);
     fetches =
         query.thenApply(loaded -> new SessionFetches(worker.rowStore(), loaded, this::checkOpen));
     debit =

@@ -42,22 +42,22 @@ record ReleaseSession(
     List<LeaseResult> results = channel.awaitResult(TaskFutures.collectResults(leaseResults));
     session.timer().restartTrace();
 
-    Task task = results.getFirst().task();
+    LeasedChunks leased = results.getFirst().leased();
     SumLinks sumLinks =
         new SumLinks(
             isFirstTriple,
             session.assignment().listSumPeers().stream()
                 .map(peer -> session.links().openStream(peer, SUM_LANE))
                 .toList(),
-            query.extendDigest(release, task.chunkingDigest().asBytes()));
+            query.extendDigest(release, leased.chunkingDigest().asBytes()));
     PartialSums sums = new PartialSums(results.getFirst().sums().length);
-    ChunkCoverage coverage = new ChunkCoverage(task.layoutChunkCount());
+    ChunkCoverage coverage = new ChunkCoverage(leased.layoutChunkCount());
     for (LeaseResult result : results) {
       sums.addSums(result.sums());
-      result.task().chunks().forEach(chunk -> coverage.addChunk(chunk.index()));
+      result.leased().chunks().forEach(chunk -> coverage.addChunk(chunk.index()));
     }
     sumLinks.collectSums(sums);
-    coverage.checkAtFirstShard(isFirstTriple, sumLinks.streams());
+    coverage.checkAtFirstTriple(isFirstTriple, sumLinks.streams());
 
     BatchRunner runner = session.createRunner(query, release.getPartsCount());
     Optional<SharedPlane> output =
@@ -88,7 +88,7 @@ record ReleaseSession(
     try {
       LeaseResult first = results.getFirst();
       FitUnits units = FitUnits.joinUnits(Lists.transform(results, LeaseResult::units));
-      return new FitStage(first.task().query(), runner, first.ticket(), sumLinks, units)
+      return new FitStage(first.leased().query(), runner, first.ticket(), sumLinks, units)
           .appendFits(released, sums);
     } finally {
       runningCount.decrementAndGet();

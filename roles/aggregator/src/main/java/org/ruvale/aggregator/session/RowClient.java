@@ -101,9 +101,12 @@ public record RowClient(NodeContext context) {
     AggregatorRowRequest request = createRequest(query, sites, groups);
     PeekingIterator<AggregatorRowResponse> responses =
         Iterators.peekingIterator(stub.readRows(request));
-    if (responses.peek().hasUnknownRows()) {
+    if (requireNonNull(responses.peek()).hasUnknownRows()) {
       putSliceRows(
-          stub, request.getAttemptId(), Iterators.getLast(responses).getUnknownRows(), groups);
+          stub,
+          request.getAttemptId(),
+          requireNonNull(Iterators.getLast(responses)).getUnknownRows(),
+          groups);
       responses = Iterators.peekingIterator(stub.readRows(request));
     }
     Iterator<AggregatorRowResponse> checked =

@@ -15,7 +15,7 @@ import org.ruvale.wire.ControlWatermark;
  * site for all of its rows, and forwards to each lease only the rows of the slices that it lacks.
  */
 record RowExchange(
-    Session session, SessionFetches fetches, Task task, List<NodeDescriptor> owners) {
+    Session session, SessionFetches fetches, LeasedChunks leased, List<NodeDescriptor> owners) {
   record Requests(
       Map<ControlWatermark, CompletableFuture<SiteContribution>> ownSites,
       CompletableFuture<List<ForwardedSite>> forwardedSites) {}
@@ -39,7 +39,7 @@ record RowExchange(
                             x -> new SiteContribution(client.getSitePosition(site), x))));
           } else {
             forwarded.add(
-                client.requestRows(owner, task.query(), ownedSites, groups, session.links()));
+                client.requestRows(owner, leased.query(), ownedSites, groups, session.links()));
           }
         });
     return new Requests(

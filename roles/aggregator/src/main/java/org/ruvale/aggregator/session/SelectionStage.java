@@ -9,13 +9,14 @@ import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.SelectedChunk;
 
 /** Permutes and replicates a lease's new shares, and applies the plan's selection. */
-record SelectionStage(Task task, InputPlan plan, LeaseAdmission admission, BatchRunner runner) {
+record SelectionStage(
+    LeasedChunks leased, InputPlan plan, LeaseAdmission admission, BatchRunner runner) {
   List<Selected> selectPersons(FetchedShares fetched, PhaseTimer timer) {
     boolean fitsCache = plan.missingBytes() <= runner.worker().sliceCache().getMaxBytes() / 3 * 2;
 
     BatchInputs inputs =
         new BatchInputs(
-            task,
+            leased,
             plan,
             admission.inventory(),
             runner.compute(() -> new PermutedShares(fetched)),
@@ -23,10 +24,10 @@ record SelectionStage(Task task, InputPlan plan, LeaseAdmission admission, Batch
             fitsCache ? Set.copyOf(admission.choices().getAdmittedColumnsList()) : Set.of(),
             new ConcurrentHashMap<>());
     timer.endPhase("permute");
-    QueryCircuit circuit = task.query().circuit();
+    QueryCircuit circuit = leased.query().circuit();
     List<List<Selected>> selected =
         runner.runBatches(
-            plan.packSelectionBatches(task.chunks()),
+            plan.packSelectionBatches(leased.chunks()),
             plan::estimateSelectionBytes,
             admission.getTicket(),
             (party, batch, batchIndex) -> {

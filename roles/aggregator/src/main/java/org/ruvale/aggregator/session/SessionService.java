@@ -104,13 +104,13 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
         .setWeight(worker.load().getWeight())
         .setSlotCount(
             SLOT_COUNT_STEP
-                * Math.ceilDiv(worker.taskLoader().layouts().countLatestSlots(), SLOT_COUNT_STEP))
+                * Math.ceilDiv(worker.queryLoader().layouts().countLatestSlots(), SLOT_COUNT_STEP))
         .setCold(isCold())
         .build();
   }
 
   private boolean isCold() {
     return worker.load().countEvaluations() < WARM_SESSION_COUNT
-        && worker.taskLoader().layouts().countLatestSlots() >= LARGE_LAYOUT_SLOT_COUNT;
+        && worker.queryLoader().layouts().countLatestSlots() >= LARGE_LAYOUT_SLOT_COUNT;
   }
 }

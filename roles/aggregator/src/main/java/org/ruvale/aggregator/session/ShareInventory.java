@@ -22,7 +22,7 @@ import org.ruvale.wire.ControlWatermark;
 
 /**
  * The cached shares that one session can use. It references them, so an eviction does not affect
- * it. Its items are the task's columns and then the circuit's derivations.
+ * it. Its items are the lease's columns and then the circuit's derivations.
  */
 final class ShareInventory {
   private final SliceShareCache cache;
@@ -31,20 +31,20 @@ final class ShareInventory {
   private final List<SliceShareCache.Key> keys = new ArrayList<>();
   private final AtomicReferenceArray<@Nullable Entry> entries;
 
-  /** Looks up every item in every slice of the task. */
-  ShareInventory(SliceShareCache cache, Task task, List<Derivation> derivations) {
+  /** Looks up every item in every slice of the lease. */
+  ShareInventory(SliceShareCache cache, LeasedChunks leased, List<Derivation> derivations) {
     this.cache = cache;
-    columnCount = task.columns().size();
+    columnCount = leased.columns().size();
     List<HashCode> itemDigests = new ArrayList<>();
-    task.columns().forEach(column -> itemDigests.add(column.digest()));
+    leased.columns().forEach(column -> itemDigests.add(column.digest()));
     for (Derivation derivation : derivations) {
       itemDigests.add(Hashing.sha256().hashString("derivation " + derivation.getKey(), UTF_8));
     }
-    itemDigests.replaceAll(item -> addAbsentSites(item, task.query().epoch()));
-    for (Slice slice : task.listSlices()) {
+    itemDigests.replaceAll(item -> addAbsentSites(item, leased.query().epoch()));
+    for (Slice slice : leased.listSlices()) {
       firstIndexBySlice.put(slice, keys.size());
       itemDigests.forEach(
-          item -> keys.add(new SliceShareCache.Key(item, task.excludedSites(), slice.getId())));
+          item -> keys.add(new SliceShareCache.Key(item, leased.excludedSites(), slice.getId())));
     }
     entries = new AtomicReferenceArray<>(keys.size());
     for (int i = 0; i < keys.size(); i++) {

@@ -15,15 +15,19 @@ import org.ruvale.wire.ControlWatermark;
 /** One session's requests to the sites. Only the session's thread uses it. */
 public final class SiteFetches {
   private final LiveContributions live;
-  private final Task task;
+  private final LeasedChunks leased;
   private final List<Column> heldColumns;
   private final TripleChannel channel;
   private final Map<ControlWatermark, CompletableFuture<SiteContribution>> fetches =
       new HashMap<>();
 
-  SiteFetches(LiveContributions live, Task task, List<Column> heldColumns, TripleChannel channel) {
+  SiteFetches(
+      LiveContributions live,
+      LeasedChunks leased,
+      List<Column> heldColumns,
+      TripleChannel channel) {
     this.live = live;
-    this.task = task;
+    this.leased = leased;
     this.heldColumns = heldColumns;
     this.channel = channel;
   }
@@ -41,7 +45,7 @@ public final class SiteFetches {
   }
 
   private void startFetches(List<ControlWatermark> sites, Runnable checkActive) {
-    var futures = live.requestContributions(task, sites, heldColumns, checkActive);
+    var futures = live.requestContributions(leased, sites, heldColumns, checkActive);
     for (int i = 0; i < sites.size(); i++) {
       addFetch(sites.get(i), futures.get(i));
     }

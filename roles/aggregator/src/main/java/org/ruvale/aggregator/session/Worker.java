@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 public record Worker(
     String name,
     LinkNetwork network,
-    TaskLoader taskLoader,
+    QueryLoader queryLoader,
     Scheduler scheduler,
     ContributionSource contributions,
     RowShareStore rowStore,

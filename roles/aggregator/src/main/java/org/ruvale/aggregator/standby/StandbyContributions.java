@@ -11,8 +11,8 @@ import java.util.concurrent.Executor;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.link.SessionFailure;
+import org.ruvale.aggregator.session.LeasedChunks;
 import org.ruvale.aggregator.session.SiteFetches;
-import org.ruvale.aggregator.session.Task;
 import org.ruvale.aggregator.session.TripleChannel;
 import org.ruvale.node.NodeContext;
 import org.ruvale.wire.AggregatorFailure.Kind;
@@ -28,8 +28,8 @@ public record StandbyContributions(
   private static final SecureRandom RANDOM = new SecureRandom();
 
   public Fallback createFallback(
-      Task task, List<Column> columns, TripleChannel channel, SiteFetches fetches) {
-    return new Fallback(this, task, columns, channel, fetches);
+      LeasedChunks leased, List<Column> columns, TripleChannel channel, SiteFetches fetches) {
+    return new Fallback(this, leased, columns, channel, fetches);
   }
 
   /** The standby shares that one session can use. */
@@ -44,7 +44,7 @@ public record StandbyContributions(
 
     private Fallback(
         StandbyContributions source,
-        Task task,
+        LeasedChunks leased,
         List<Column> columns,
         TripleChannel channel,
         SiteFetches fetches) {
@@ -52,7 +52,7 @@ public record StandbyContributions(
       this.columns = columns;
       this.channel = channel;
       this.fetches = fetches;
-      for (ControlWatermark site : task.watermarks()) {
+      for (ControlWatermark site : leased.watermarks()) {
         source.store.findShares(site.getSite()).ifPresent(shares -> sharesBySite.put(site, shares));
       }
     }

@@ -11,14 +11,14 @@ class ChunkCoverageTest {
   @Test
   void acceptsOnlyEachChunkExactlyOnce() {
     assertThatCode(() -> checkChunks(2, 0, 1)).doesNotThrowAnyException();
-    assertThatThrownBy(() -> checkChunks(0, 2)).hasMessageContaining("No shard counts");
-    assertThatThrownBy(() -> checkChunks(0, 1)).hasMessageContaining("No shard counts");
+    assertThatThrownBy(() -> checkChunks(0, 2)).hasMessageContaining("No lease counts");
+    assertThatThrownBy(() -> checkChunks(0, 1)).hasMessageContaining("No lease counts");
     assertThatThrownBy(() -> checkChunks(0, 1, 1, 2)).hasMessageContaining("twice");
   }
 
   private static void checkChunks(int... chunkIndexes) {
     ChunkCoverage coverage = new ChunkCoverage(3);
     IntStream.of(chunkIndexes).forEach(coverage::addChunk);
-    coverage.checkAtFirstShard(true, List.of());
+    coverage.checkAtFirstTriple(true, List.of());
   }
 }

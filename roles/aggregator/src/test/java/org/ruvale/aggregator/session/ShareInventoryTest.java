@@ -44,7 +44,7 @@ class ShareInventoryTest {
     List<Column> columns = List.of(new Column(null, HashCode.fromInt(1), 0));
     return new ShareInventory(
         cache,
-        new Task(
+        new LeasedChunks(
             new LoadedQuery(
                 null, null, epoch.build(), null, null, columns, null, new BitSet(), null),
             chunks,

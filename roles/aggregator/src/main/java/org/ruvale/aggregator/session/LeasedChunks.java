@@ -18,13 +18,13 @@ import org.ruvale.wire.ControlWatermark;
  *
  * @param chunkingDigest determines the persons and the records of each chunk of the layout
  */
-public record Task(
+public record LeasedChunks(
     LoadedQuery query,
     List<Chunk> chunks,
     int layoutChunkCount,
     int batchSlotCount,
     HashCode chunkingDigest) {
-  static Task create(LoadedQuery query, ShardLayout home, Shard leased) {
+  static LeasedChunks create(LoadedQuery query, ShardLayout home, Shard leased) {
     EpochLayout layout = home.layout();
     Hasher chunking =
         Hashing.sha256()
@@ -33,7 +33,7 @@ public record Task(
             .putBytes(query.epoch().getLayoutDigest().toByteArray())
             .putInt(layout.getBatchSlotCount());
     layout.hashChunks(chunking);
-    return new Task(
+    return new LeasedChunks(
         query,
         home.chunks().stream().filter(x -> layout.containsChunk(leased, x.index())).toList(),
         layout.getChunkCount(),
@@ -53,8 +53,8 @@ public record Task(
     return query.excludedSites();
   }
 
-  Task replaceChunks(List<Chunk> otherChunks) {
-    return new Task(query, otherChunks, layoutChunkCount, batchSlotCount, chunkingDigest);
+  LeasedChunks replaceChunks(List<Chunk> otherChunks) {
+    return new LeasedChunks(query, otherChunks, layoutChunkCount, batchSlotCount, chunkingDigest);
   }
 
   List<Slice> listSlices() {

@@ -30,7 +30,7 @@ import org.ruvale.wire.AggregatorLease;
 import org.ruvale.wire.ControlEpoch;
 
 /** Loads a query and its leases. It trusts the gateway for nothing but the query text. */
-public record TaskLoader(NodeContext context, ControlClient control, LayoutCache layouts) {
+public record QueryLoader(NodeContext context, ControlClient control, LayoutCache layouts) {
   LoadedQuery loadQuery(AggregatorEvaluateRequest request) {
     NetworkConfig network = context.network();
     Optional<String> differentColumn =
@@ -66,7 +66,7 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
     return LoadedQuery.create(request, query, epoch, network, partyIndex);
   }
 
-  Task loadTask(LoadedQuery query, AggregatorLease lease, SessionLinks links) {
+  LeasedChunks loadChunks(LoadedQuery query, AggregatorLease lease, SessionLinks links) {
     Shard home = new Shard(BitSet.valueOf(lease.getHomeTasks().toByteArray()));
     ShardLayout layout = loadShard(query.epoch(), home, links);
     if (layout.layout().getPersonCount() > query.plan().maxPersonCount()) {
@@ -75,7 +75,8 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
           "The query's sums can overflow with more than %d persons; narrow its min and max"
               .formatted(query.plan().maxPersonCount()));
     }
-    return Task.create(query, layout, new Shard(BitSet.valueOf(lease.getTasks().toByteArray())));
+    return LeasedChunks.create(
+        query, layout, new Shard(BitSet.valueOf(lease.getTasks().toByteArray())));
   }
 
   /** A refusal ends a paid query, so a linearizable read confirms the watched state's. */

@@ -10,7 +10,7 @@ import org.ruvale.wire.ControlRegister;
 import org.ruvale.wire.ControlUpdate;
 import org.ruvale.wire.SitePolicy;
 
-class TaskLoaderTest {
+class QueryLoaderTest {
   private static final NetworkState ALLOWING = NetworkState.EMPTY;
   private static final NetworkState DECLINING =
       NetworkState.EMPTY.applyUpdate(
@@ -23,15 +23,15 @@ class TaskLoaderTest {
 
   @Test
   void onlyTheCurrentPolicyDeclinesAProject() {
-    assertThat(TaskLoader.declinesProject("clinic", "study", () -> DECLINING, () -> ALLOWING))
+    assertThat(QueryLoader.declinesProject("clinic", "study", () -> DECLINING, () -> ALLOWING))
         .isFalse();
-    assertThat(TaskLoader.declinesProject("clinic", "study", () -> DECLINING, () -> DECLINING))
+    assertThat(QueryLoader.declinesProject("clinic", "study", () -> DECLINING, () -> DECLINING))
         .isTrue();
   }
 
   @Test
   void anAllowedProjectNeedsNoRead() {
-    assertThat(TaskLoader.declinesProject("clinic", "study", () -> ALLOWING, () -> fail("a read")))
+    assertThat(QueryLoader.declinesProject("clinic", "study", () -> ALLOWING, () -> fail("a read")))
         .isFalse();
   }
 }

@@ -1,0 +1,89 @@
+package org.ruvale.scheduling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Three triples, of which the first two finish their leases 1 s after the debit. */
+class QueryScheduleTest {
+  private final List<String> usable = new ArrayList<>(List.of("a", "b", "c"));
+  private final TaskPlacement placement = new TaskPlacement(usable);
+  private final TripleLoads loads = new TripleLoads(_ -> 0);
+  private final QuerySchedule schedule = new QuerySchedule(loads, 1, false);
+  private final List<Lease> first = grantLeases(0);
+  private final Lease late = first.getLast();
+
+  QueryScheduleTest() {
+    first.forEach(lease -> schedule.recordFetched(lease, 0));
+    schedule.recordDebit(0);
+    first.subList(0, 2).forEach(lease -> schedule.recordEvaluated(lease, 1));
+  }
+
+  @Test
+  void lateLeaseIsHedgedOnceOnItsOtherHomesAndLosesOnlyToAllHedges() {
+    assertThat(grantLeases(1.4)).isEmpty();
+    List<Lease> hedges = grantLeases(1.6);
+    assertThat(grantLeases(9)).isEmpty();
+    assertDividesTasks(hedges, late);
+
+    schedule.recordEvaluated(hedges.getFirst(), 9);
+    assertThat(schedule.listWinners()).isEqualTo(first);
+    schedule.recordEvaluated(hedges.getLast(), 9);
+    assertThat(schedule.takeRevokedLeases()).containsExactly(late);
+    schedule.recordEvaluated(late, 9);
+    assertThat(schedule.listWinners()).containsAll(hedges).hasSize(4);
+    assertThat(schedule.isEvaluated()).isTrue();
+  }
+
+  @Test
+  void leaseThatFinishesFirstRevokesItsHedges() {
+    List<Lease> hedges = grantLeases(1.6);
+    schedule.recordEvaluated(hedges.getFirst(), 2);
+    schedule.recordEvaluated(late, 2);
+
+    assertThat(schedule.takeRevokedLeases()).isEqualTo(hedges);
+    assertThat(schedule.listWinners()).isEqualTo(first);
+  }
+
+  @Test
+  void busyHomesHedgeNothing() {
+    var _ = new QuerySchedule(loads, 30, false).grantLeases(this::listGroups, 1);
+
+    assertThat(grantLeases(2)).isEmpty();
+  }
+
+  @Test
+  void lostSumRepeatsOnlyItsTasks() {
+    Lease lost = first.getFirst();
+    usable.remove(lost.triple());
+    schedule.recordFailure(lost, 1.1);
+    assertThat(schedule.listWinners()).isEmpty();
+
+    List<Lease> retries = grantLeases(1.1);
+    assertDividesTasks(retries, lost);
+    assertThat(schedule.takeRevokedLeases()).containsExactly(lost);
+    assertThat(schedule.listWinners()).containsAll(retries).containsAll(first.subList(1, 3));
+  }
+
+  private void assertDividesTasks(List<Lease> leases, Lease parent) {
+    BitSet tasks = new BitSet();
+    for (Lease lease : leases) {
+      assertThat(lease.triple()).isNotEqualTo(parent.triple());
+      assertThat(lease.homeTasks()).isEqualTo(placement.getHomeTasks(lease.triple()));
+      assertThat(tasks.intersects(lease.tasks())).isFalse();
+      tasks.or(lease.tasks());
+    }
+    assertThat(tasks).isEqualTo(parent.tasks());
+  }
+
+  private List<Lease> grantLeases(double nowSeconds) {
+    return schedule.grantLeases(this::listGroups, nowSeconds);
+  }
+
+  private List<TripleGroup> listGroups() {
+    return List.of(new TripleGroup(placement, List.copyOf(usable)));
+  }
+}
