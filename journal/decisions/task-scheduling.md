@@ -25,6 +25,9 @@ running attempt, and on uneven links the cluster delivered 39% of their sum. Hal
 Earliest-finish assignment in task order gives an idle triple a *prefix* of the tasks. The chunks lie in a range that the gateway does not know,
 so that prefix can hold all or none. `TaskDivision` therefore takes only the counts from that pass, and deals again.
 
+The first wound-wait only freed the memory. With 100 queries whose priorities were the reverse of their ages, it never finished: the two first in the queue
+yielded to each other. The oldest waiter now moves to the front.
+
 Repeated queries remain for one purpose, warming a restarted triple. A cold lease loses to its hedge and is revoked before it has cached anything,
 so real tasks alone would never warm it.
 

@@ -1,5 +1,8 @@
 package org.ruvale.aggregator.schedule;
 
+import static java.util.Comparator.comparing;
+
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,14 +19,24 @@ public final class MemoryWaiters {
   public final class Waiter implements AutoCloseable {
     private final QueryAge age;
     private final CompletableFuture<Boolean> forced = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> promoted = new CompletableFuture<>();
 
     private Waiter(QueryAge age) {
       this.age = age;
     }
 
-    /** Completes if the lease must start at once, because its own query holds the memory. */
-    CompletableFuture<Boolean> getForcedAdmission() {
-      return forced;
+    /**
+     * Completes when the lease is part of a deadlock, and must wait for no other query's columns.
+     */
+    CompletableFuture<?> getUrgency() {
+      return CompletableFuture.anyOf(forced, promoted);
+    }
+
+    /** Returns {@code permit}, which is the lease's request for memory. */
+    PrioritySemaphore.Permit attachPermit(PrioritySemaphore.Permit permit) {
+      var _ = forced.thenRun(permit::forceGrant);
+      var _ = promoted.thenRun(permit::moveToFront);
+      return permit;
     }
 
     @Override
@@ -40,10 +53,14 @@ public final class MemoryWaiters {
 
   /**
    * For a lease that holds memory while it waits for the other leases of its query: admits those
-   * that wait here, and returns whether an older query waits.
+   * that wait here, and returns whether an older query waits. The oldest then gets the next free
+   * memory, or else two leases of a higher priority could yield to each other forever.
    */
   boolean mustYield(QueryAge age) {
     waiters.stream().filter(x -> x.age.equals(age)).forEach(x -> x.forced.complete(true));
-    return waiters.stream().anyMatch(waiter -> waiter.age.compareTo(age) < 0);
+    Optional<Waiter> oldest =
+        waiters.stream().filter(x -> x.age.compareTo(age) < 0).min(comparing(x -> x.age));
+    oldest.ifPresent(waiter -> waiter.promoted.complete(true));
+    return oldest.isPresent();
   }
 }

@@ -20,7 +20,7 @@ public final class PrioritySemaphore {
 
   /** A request for capacity. Closing it returns the capacity, or withdraws the request. */
   public final class Permit implements AutoCloseable {
-    private final long priority;
+    private long priority;
     private final long sequenceNumber = requestCount.getAndIncrement();
     private long weight;
     private final CompletableFuture<Boolean> granted = new CompletableFuture<>();
@@ -42,6 +42,17 @@ public final class PrioritySemaphore {
         long excess = Math.max(0, weight - maxWeight);
         weight -= excess;
         usedWeight -= excess;
+      }
+      grantWaiters();
+    }
+
+    /** Puts a waiting request before all that have not been moved. */
+    void moveToFront() {
+      synchronized (PrioritySemaphore.this) {
+        if (waiters.remove(this)) {
+          priority = Long.MIN_VALUE;
+          waiters.add(this);
+        }
       }
       grantWaiters();
     }

@@ -95,8 +95,7 @@ public final class Scheduler {
     ColumnClaims.Claim claim = columnClaims.claimColumns(columnDigests);
     links.addEndListener(_ -> claim.close());
     var _ =
-        links.awaitResult(
-            CompletableFuture.anyOf(claim.joinEarlierClaims(), waiter.getForcedAdmission()));
+        links.awaitResult(CompletableFuture.anyOf(claim.joinEarlierClaims(), waiter.getUrgency()));
     return claim;
   }
 
@@ -114,8 +113,7 @@ public final class Scheduler {
       SessionLinks links) {
     PrioritySemaphore.Permit permit =
         memorySemaphore.request(priority, getMemoryWeight(bytes, minHeapBytes));
-    var _ = waiter.getForcedAdmission().thenRun(permit::forceGrant);
-    return awaitPermit(permit, links);
+    return awaitPermit(waiter.attachPermit(permit), links);
   }
 
   /** Frees the memory of the shares that other queries have cached while this one waited. */

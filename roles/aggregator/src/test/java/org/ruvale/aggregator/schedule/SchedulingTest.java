@@ -145,9 +145,14 @@ class SchedulingTest {
     MemoryWaiters.Waiter sibling = waiters.addWaiter(holder);
     MemoryWaiters.Waiter background = waiters.addWaiter(QueryAge.create(10_000, true, 2));
 
+    PrioritySemaphore memory = new PrioritySemaphore(1);
+    assertThat(memory.request(0, 1).awaitGrant()).isTrue();
+    PrioritySemaphore.Permit siblingPermit = sibling.attachPermit(memory.request(0, 1));
+
     assertThat(waiters.mustYield(holder)).isFalse();
-    assertThat(sibling.getForcedAdmission()).isDone();
-    assertThat(background.getForcedAdmission()).isNotDone();
+    assertThat(sibling.getUrgency()).isDone();
+    assertThat(siblingPermit.awaitGrant()).isTrue();
+    assertThat(background.getUrgency()).isNotDone();
     try (var _ = waiters.addWaiter(QueryAge.create(19_999, false, 3))) {
       assertThat(waiters.mustYield(holder)).isTrue();
     }
@@ -166,7 +171,8 @@ class SchedulingTest {
       PrioritySemaphore memory, MemoryWaiters waiters, long priority, QueryAge age, Debit debit) {
     while (debit.committed().getCount() > 0) {
       MemoryWaiters.Waiter waiter = waiters.addWaiter(age);
-      try (var _ = acquirePermit(memory, priority)) {
+      try (var permit = waiter.attachPermit(memory.request(priority, 1))) {
+        assertThat(permit.awaitGrant()).isTrue();
         waiter.close();
         if (debit.missingCount().decrementAndGet() == 0) {
           debit.committed().countDown();
