@@ -49,3 +49,30 @@ The figures are medians of seeds 11 to 15, static → tasks.
 - The worst seed on uneven triples had 81%, at 20 triples. A p99 of 450 queries varies by a factor of three between seeds. The sweep's column has other arrivals than the two before it.
 - Hedges repeated under 1% of the work without faults. So the gain is from the assignment, and hedges matter for sudden faults.
 - The first version of the p99 test compared runs with different arrivals, and failed for that reason. All runs of a seed now get the same queries.
+
+## The row exchange
+
+The first version kept the row masks of [growth](growth.md), for a triple's whole home set. Leases differ from query to query, so that forwarded
+twice the rows of a static shard, and all of them again for one missing slice. Masks for each slice would take 10 bytes a row, and packing
+them costs about 2 ns for each row and plane (calculated).
+
+Now the owner runs the permutation's first pass with the lease's own staging indexes, which it caches in 2 bytes a row. It sends exactly the rows of the missing slices,
+with the bit counts of its source, so the existing check also covers its pass and the transfer. The packing of the old exchange had no such check.
+The lease's worker copies one range for each site and staging index, and compares one digest for each site and column.
+
+What still grows with the network: an owner transposes and counts each of its chunks once for each lease, if that lease needs 512 of the chunk's rows.
+That is linear in the number of triples up to about 128. The row counters are cached by the set of slices, so leases mostly miss that cache.
+
+## Not done
+
+In the order of their expected effect. Nothing has run on separate machines.
+
+1. **Measure.** Shaped links on one machine first, with `gateway.shard_count`. The simulation has no caches, so the cost of warming the second homes is unknown, and so is
+   how far the rates drift when rounds dominate. If varying leases cost too much, round the quotas in `TaskDivision`.
+2. **Standby shares.** Every lease still evaluates all rows of a replaced site, and every worker stores them. Evaluate them in the row owner's triple, and forward the result like a site's.
+3. **Owners of row ranges.** An owner has whole sites, so the largest site bounds the fetch. `ColumnRange` needs an end, and `SliceRows` a range of chunks.
+4. **Warm a new epoch or a merged segment** at both homes. The even division of a warm-up fills only the half of a triple's home tasks that it gets.
+5. **Task costs.** All tasks count as equal, which leaves a query's busiest triple about 1.4 times the mean at 20 triples. Workers could report each task's size in coarse steps, which is a decision on what gateways may learn.
+6. **One queue.** The leader of a triple still orders memory and batches itself (`FairQueue`, `Scheduler`), in bytes, because several gateways share it. The party links have no priorities of their own.
+7. **A Newton fit** is not hedged during its steps, and repeats them all after a fault.
+8. **Sessions in one process.** `LeaseSession` and `ReleaseSession` are tested only with real workers, through `ScriptedAttempt`.
