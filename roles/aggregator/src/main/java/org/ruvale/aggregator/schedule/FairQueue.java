@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Orders a triple's queries by their arrival, which minimizes the longest wait; see
@@ -29,6 +30,7 @@ public final class FairQueue {
     private final boolean background;
     private final long sentBytes;
     private final long priority;
+    private final AtomicLong queuedBytes = new AtomicLong();
 
     private Ticket(String project, boolean background, long sentBytes, long priority) {
       this.project = project;
@@ -40,6 +42,16 @@ public final class FairQueue {
     /** Returns the virtual arrival time; a lower value is served first. */
     public long getPriority() {
       return priority;
+    }
+
+    /** Counts a batch, and returns whether the query's batches now exceed {@code maxBytes}. */
+    boolean addBatch(long bytes, long maxBytes) {
+      return queuedBytes.addAndGet(bytes) > maxBytes;
+    }
+
+    /** Returns a priority after all queries that have arrived, and before those that will. */
+    long getYieldingPriority() {
+      return Math.max(priority, ticker.read());
     }
 
     boolean isBackground() {

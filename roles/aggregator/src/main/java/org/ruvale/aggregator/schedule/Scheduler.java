@@ -28,6 +28,13 @@ public final class Scheduler {
 
   private static final long FULL_BATCH_BYTES = 16 << 20;
 
+  /**
+   * A query that has sent this much on a triple is long, and yields between its batches. A link of
+   * 0.8 Gbit/s sends it in about the p99 of the standard load, so a long query at most doubles
+   * that.
+   */
+  private static final long LONG_QUERY_BYTES = 768 << 20;
+
   /** Beside another project's query, background batches take this many times less of the links. */
   private static final int BACKGROUND_WEIGHT_FACTOR = 3;
 
@@ -151,7 +158,7 @@ public final class Scheduler {
   /**
    * Queues a batch that sends {@code sentBytes}. The result blocks until the batch may start, or
    * its session fails. A query queues all of its batches at once, or later queries would take the
-   * capacity between two of them.
+   * capacity between two of them. Only a long query lets them.
    */
   public Supplier<PrioritySemaphore.Permit> requestBatch(
       FairQueue.Ticket ticket,
@@ -164,6 +171,10 @@ public final class Scheduler {
         (long) ((double) weight / computeWindowFactor(linkDelays.get(), shardCount, minHeapBytes));
     if (ticket.isBackground()) {
       return () -> awaitBackgroundBatch(ticket, weight, windowWeight, links);
+    }
+    if (ticket.addBatch(sentBytes, LONG_QUERY_BYTES)) {
+      return () ->
+          awaitPermit(batchSemaphore.request(ticket.getYieldingPriority(), windowWeight), links);
     }
     PrioritySemaphore.Permit permit = batchSemaphore.request(ticket.getPriority(), windowWeight);
     links.addEndListener(_ -> permit.close());

@@ -51,6 +51,20 @@ class SchedulingTest {
   }
 
   @Test
+  void repeatedTasksKeepTheirQuerysAgeUntilItIsLong() {
+    clock.set(9 * SECOND.toNanos());
+    FairQueue.Ticket other = queue.enqueue("a", QUERY_BYTES, false, Duration.ZERO).orElseThrow();
+    clock.set(10 * SECOND.toNanos());
+    FairQueue.Ticket repeated =
+        queue.enqueue("b", QUERY_BYTES, false, SECOND.multipliedBy(2)).orElseThrow();
+
+    assertThat(repeated.getPriority()).isLessThan(other.getPriority());
+    assertThat(repeated.addBatch(60, 100)).isFalse();
+    assertThat(repeated.addBatch(60, 100)).isTrue();
+    assertThat(repeated.getYieldingPriority()).isGreaterThan(other.getPriority());
+  }
+
+  @Test
   void similarQueriesAndAProjectsLaterOnesKeepTheOrderOfArrival() {
     long first =
         queue.enqueue("a", 2 * QUERY_BYTES, false, Duration.ZERO).orElseThrow().getPriority();
@@ -287,12 +301,5 @@ class SchedulingTest {
     PrioritySemaphore.Permit excess = semaphore.request(3, 1);
     excess.close();
     assertThat(excess.awaitGrant()).isFalse();
-  }
-
-  private static PrioritySemaphore.Permit acquirePermit(
-      PrioritySemaphore semaphore, long priority) {
-    PrioritySemaphore.Permit permit = semaphore.request(priority, 1);
-    assertThat(permit.awaitGrant()).isTrue();
-    return permit;
   }
 }
