@@ -35,7 +35,7 @@ years <- as.integer(format(records$start, "%Y")) -
 records$age <- ifelse(years < 0 | years > 115, NA, pmin(years, 90))
 sex_initial <- tolower(substr(records$sex, 1, 1))
 records$male <- ifelse(sex_initial %in% c("f", "m", "o"), sex_initial == "m", NA)
-# The links are listed in the order of sites and stored rows, which breaks ties.
+# The links are listed in the order of sites and slots, which breaks ties.
 records <- records[order(records$start, link_index), ]
 
 select_first <- function(condition) {
@@ -87,7 +87,7 @@ cases$time <- time
 adults <- cases[which(time >= 0 & cases$age >= 18), ]
 curves <- lapply(split(adults, adults$age >= 70), \(x) {
   fit <- survival::survfit(survival::Surv(time, event) ~ 1, data = x)
-  ends <- summary(fit, times = c(364.5, 729.5))
+  ends <- summary(fit, times = c(365.5, 730.5))
   list(
     at_risk = c(nrow(x), ends$n.risk[1]), events = ends$n.event,
     censored = ends$n.censor, survival = ends$surv,

@@ -6,7 +6,7 @@ arguments <- commandArgs(trailingOnly = TRUE)
 records <- read.csv(arguments[1])
 
 fit_cox <- function(persons, terms) {
-  outcome <- quote(survival::Surv(pmin(days, end), died & days < end))
+  outcome <- quote(survival::Surv(pmin(days, end), died & days <= end))
   fit <- survival::coxph(reformulate(terms, outcome), persons)
   list(
     values = I(unname(coef(fit))),
@@ -16,7 +16,7 @@ fit_cox <- function(persons, terms) {
 
 fit_design <- function(persons) {
   curve <- survival::survfit(survival::Surv(days, died) ~ 1, persons)
-  end <- summary(curve, times = persons$end[1] - 0.5, extend = TRUE)
+  end <- summary(curve, times = persons$end[1], extend = TRUE)
   list(
     table = fit_cox(persons, c("d1", "d2")),
     newton = fit_cox(persons, c("d1", "d2", "age")),

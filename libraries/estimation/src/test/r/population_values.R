@@ -23,7 +23,7 @@ fit_logistic <- function(terms) {
 
 fit_cox <- function(terms, end = 730, event = "died") {
   outcome <- sprintf(
-    "survival::Surv(pmin(days, %d), %s & days < %d)", end, event, end
+    "survival::Surv(pmin(days, %d), %s & days <= %d)", end, event, end
   )
   summarize_fit(survival::coxph(reformulate(terms, str2lang(outcome)), persons))
 }
@@ -37,13 +37,14 @@ fit_correlated <- function(pressure) {
 
 estimate_survival <- function(rows, edges) {
   fit <- survival::survfit(survival::Surv(days, died) ~ 1, persons[rows, ])
-  list_values(summary(fit, times = edges - 0.5, extend = TRUE)$surv)
+  list_values(summary(fit, times = edges, extend = TRUE)$surv)
 }
 
 find_quantiles <- function(values, probabilities) {
   list_values(quantile(values, probabilities, na.rm = TRUE, type = 1))
 }
 
+early_death <- "died & days < 730"
 years <- pmin(persons$days, 730) / 365.25
 deaths <- persons$died & persons$days <= 730
 few_terms <- c("sex", "I(age >= 65)", "weight")
@@ -104,7 +105,7 @@ values <- list(
   `Poisson regression, 10 covariates` = summarize_fit(glm(
     reformulate(c(ten_terms, "offset(log(years))"), "deaths"), poisson, persons
   )),
-  `Cox regression, 10 covariates` = fit_cox(ten_terms),
+  `Cox regression, 10 covariates` = fit_cox(ten_terms, 730, early_death),
   `logistic regression, rare events` = summarize_fit(
     glm(reformulate(ten_terms, "I(died & days < 12)"), binomial, persons)
   ),
@@ -121,7 +122,9 @@ values <- list(
   `unclamped Poisson regression, 10 covariates` = summarize_fit(glm(
     reformulate(c(raw_terms, "offset(log(years))"), "deaths"), poisson, persons
   )),
-  `unclamped Cox regression, 10 covariates` = fit_cox(raw_terms),
+  `unclamped Cox regression, 10 covariates` = fit_cox(
+    raw_terms, 730, early_death
+  ),
   `survival to the last day` = estimate_survival(
     persons$age >= 75, c(365, 730, 1095)
   ),

@@ -143,6 +143,40 @@ class EstimatorTest {
         .containsExactly(false, true);
   }
 
+  /** Everyone dies or is censored on day 30, so the estimate at that edge is the share alive. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "30 | [0, 30] | 0",
+        "30 | [0, 7, 30, 60] | 1",
+        "2.5 | [0, 2.5] | 0",
+        "0 | [0, 30] | 0"
+      })
+  void survivalAtAnEdgeIncludesTheEventsOfThatDay(String day, String bins, int intervalIndex) {
+    double rate = releaseCell("{type: rate, event: died}", EXACT_EPSILON).get("rate").asDouble();
+
+    JsonNode cell =
+        releaseCell(
+            "{type: survival, time: 'CASE WHEN died THEN %s ELSE 90 END', event: died, bins: %s}"
+                .formatted(day, bins),
+            EXACT_EPSILON);
+
+    assertThat(cell.get("intervals").get(intervalIndex).get("survival").asDouble())
+        .isCloseTo(1 - rate, within(1e-9));
+  }
+
+  @Test
+  void coxModelCountsTheEventsAtItsLastEdge() {
+    String measure =
+        "{type: cox_regression, time: 'CASE WHEN died AND d1 THEN %d ELSE days END', event: died,"
+            + " bins: [0, 365], covariates: {d1: d1}}";
+
+    assertThat(releaseCell(measure.formatted(365), EXACT_EPSILON))
+        .isEqualTo(releaseCell(measure.formatted(364), EXACT_EPSILON))
+        .isNotEqualTo(releaseCell(measure.formatted(366), EXACT_EPSILON));
+  }
+
   @Test
   void censoringOnTheLastDayOfAnIntervalDoesNotWidenIt() {
     String measure =

@@ -311,7 +311,7 @@ class StudyDifferencesTest {
 
   /** Three persons of age 40 have the event; the curve's last bin excludes them. */
   @ParameterizedTest
-  @ValueSource(strings = {"[0, 20, 40]", "[0, 10, 20, 30, 40]", "[0, 20, 40, 60]"})
+  @ValueSource(strings = {"[0, 19, 39]", "[0, 9, 19, 29, 39]", "[0, 19, 39, 59]"})
   void eventsOfSeveralIntervalsAreComparedWithOtherCounts(String bins) {
     String curve = "a: {type: survival, event: id < 2000, time: age, bins: " + bins + "}";
     String rate = "b: {type: rate, event: id < 2000 AND (age < 40 OR age = 40 AND id < %d)}";

@@ -54,6 +54,20 @@ record Bins(SqlValue value, List<BigDecimal> edges, List<String> labels) {
         .toList();
   }
 
+  /**
+   * Returns the {@code [a, b)} bins that have the values of these as {@code (a, b]} intervals. The
+   * first includes its lower edge too.
+   */
+  Bins closeOnRight() {
+    BigDecimal step = BigDecimal.ONE.movePointLeft(value.scale());
+    var shiftedEdges = new ArrayList<>(List.of(edges.getFirst()));
+    edges.stream()
+        .skip(1)
+        .forEach(
+            edge -> shiftedEdges.add(edge.setScale(value.scale(), RoundingMode.FLOOR).add(step)));
+    return new Bins(value, shiftedEdges, labels);
+  }
+
   /** Returns the number of values in each bin, and refuses a bin that has none. */
   List<Long> listWidths() {
     List<Long> scaled = listScaledEdges();

@@ -29,6 +29,9 @@ final class Histograms {
   private static final int TARGET_SUBINTERVALS = 15;
   private static final int MAX_SUBINTERVALS_IN_ALL_GROUPS = 1_024;
 
+  /** That of a month's bin. In a narrower subinterval, one step is too much of the hazard. */
+  private static final int MIN_WIDTH_WITH_TWO_LAST_STEPS = 5;
+
   private Histograms() {}
 
   /** Adds a bin on each side where the value can lie outside the query's bins. */
@@ -47,7 +50,12 @@ final class Histograms {
     return new Measure.Quantiles(bin, List.copyOf(ranges), bins.value().scale(), probabilities);
   }
 
-  static Measure createLifeTable(Bins bins, Expression event, int groupCount) {
+  /**
+   * Each interval includes its upper edge, as the Kaplan-Meier estimate at that time does. The
+   * units that are censored in its last step have a cell of their own, and are at risk throughout.
+   */
+  static Measure createLifeTable(Bins queryBins, Expression event, int groupCount) {
+    Bins bins = queryBins.closeOnRight();
     int targetCount =
         Math.min(
             Math.ceilDiv(TARGET_SUBINTERVALS, bins.getCount()),
@@ -62,16 +70,21 @@ final class Histograms {
         end += subintervalWidth;
         edges.add(end);
       }
-      edges.add(edges.size() - 1, end - 1);
+      // A last edge such as 366 for 365 days of follow-up must not leave that cell empty.
+      boolean hasTwoLastSteps =
+          widths.size() == bins.getCount()
+              && widths.getLast().getLast() >= MIN_WIDTH_WITH_TWO_LAST_STEPS;
+      edges.add(edges.size() - 1, end - (hasTwoLastSteps ? 2 : 1));
     }
     return new Measure.Survival(
-        createFactor(bins, edges), List.copyOf(widths), bins.edges(), event);
+        createFactor(bins, edges), List.copyOf(widths), queryBins.edges(), event);
   }
 
   /**
    * Returns the follow-up of a Cox model, which ends at the last edge at the latest. It counts half
    * steps: a unit is at risk for half of the step of its event, as in Efron's method for ties, and
-   * for all of the step in which it is censored.
+   * for all of the step in which it is censored. An event at the last edge is in the step before
+   * it.
    */
   static FollowUp createFollowUp(Bins bins, Expression event, CoxIntervals intervals) {
     double daysPerStep = BigDecimal.ONE.movePointLeft(bins.value().scale()).doubleValue();

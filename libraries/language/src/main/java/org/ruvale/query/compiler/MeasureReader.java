@@ -240,7 +240,7 @@ final class MeasureReader {
         bins.getCount() <= MAX_BASELINE_INTERVALS,
         "a Cox model has at most %s bins",
         MAX_BASELINE_INTERVALS);
-    Expression observed = bins.mapBin(bin -> bin < bins.getCount() ? 1 : 0);
+    Expression observed = bins.closeOnRight().mapBin(bin -> bin < bins.getCount() ? 1 : 0);
     Expression event = and(readEvent(node), observed);
     Measure model =
         readModel(

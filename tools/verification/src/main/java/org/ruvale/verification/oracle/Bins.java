@@ -18,10 +18,21 @@ record Bins(List<BigDecimal> edges) {
 
   /** Returns SQL for the index of a value's bin: -1 below the bins, and their count above. */
   String formatIndex(String value) {
+    return formatIndex(value, "<");
+  }
+
+  /** As {@link #formatIndex(String)}, for bins that include their upper edge. */
+  String formatTimeIndex(String time) {
+    return formatIndex(time, "<=");
+  }
+
+  private String formatIndex(String value, String comparison) {
     StringBuilder sql = new StringBuilder("CASE");
     for (int edge = 0; edge < edges.size(); edge++) {
       sql.append(
-          " WHEN %s < %s THEN %d".formatted(value, edges.get(edge).toPlainString(), edge - 1));
+          " WHEN %s %s %s THEN %d"
+              .formatted(
+                  value, edge == 0 ? "<" : comparison, edges.get(edge).toPlainString(), edge - 1));
     }
     return sql + " ELSE " + getCount() + " END";
   }

@@ -71,7 +71,7 @@ record PatternRegressionMeasure(
               .formatted(
                   Measure.translateEvent(definition, expressions),
                   time,
-                  isCox ? "<" : "BETWEEN 0 AND",
+                  isCox ? "<=" : "BETWEEN 0 AND",
                   bins.edges().getLast().toPlainString());
     }
     var terms = new ArrayList<>(Term.createCovariates(definition, expressions));

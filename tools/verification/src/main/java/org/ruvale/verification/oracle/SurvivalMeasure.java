@@ -24,7 +24,8 @@ record SurvivalMeasure(String time, String event, Bins bins) implements Measure 
 
   @Override
   public List<String> listKeys() {
-    return List.of("least(%s, %s)".formatted(time, bins.edges().getLast().toPlainString()), event);
+    return List.of(
+        "least(%s, %s + 1)".formatted(time, bins.edges().getLast().toPlainString()), event);
   }
 
   @Override
@@ -37,7 +38,7 @@ record SurvivalMeasure(String time, String event, Bins bins) implements Measure 
     Map<String, String> counts = new LinkedHashMap<>();
     for (int bin = 0; bin < bins.getCount(); bin++) {
       String prefix = "/intervals/" + bin;
-      String exitBin = isComplete + " AND " + bins.formatIndex(time);
+      String exitBin = isComplete + " AND " + bins.formatTimeIndex(time);
       counts.put(prefix + "/events", "%s = %d AND %s".formatted(exitBin, bin, event));
       counts.put(prefix + "/censored", "%s = %d AND NOT %s".formatted(exitBin, bin, event));
       if (bin > 0) {
@@ -54,11 +55,11 @@ record SurvivalMeasure(String time, String event, Bins bins) implements Measure 
         .flatMap(bin ->
             Stream.of(
                 new ImpliedCount(
-                    "%s AND %s < %d".formatted(isComplete, bins.formatIndex(time), bin),
+                    "%s AND %s < %d".formatted(isComplete, bins.formatTimeIndex(time), bin),
                     (cell, _) -> cell.at("/intervals/" + bin + "/at_risk").isNumber()),
                 new ImpliedCount(
                     "%s AND %s <= %d AND %s"
-                        .formatted(isComplete, bins.formatIndex(time), bin, event),
+                        .formatted(isComplete, bins.formatTimeIndex(time), bin, event),
                     (cell, _) ->
                         cell.path("intervals")
                             .valueStream()
@@ -91,13 +92,13 @@ record SurvivalMeasure(String time, String event, Bins bins) implements Measure 
       isCompleteSoFar &= hasEvents && hasCensored;
       if (hasEvents || !interval.node().path("survival").isNull()) {
         double end = bins.getEdge(bin + 1);
-        checkSurvival(interval, curve.headMap(end).values().stream().reduce(1.0, Math::min));
+        checkSurvival(interval, curve.headMap(end, true).values().stream().reduce(1.0, Math::min));
       }
     }
   }
 
   private Predicate<Stratum> reaches(int edge) {
-    return stratum -> stratum.readNumber(0) >= bins.getEdge(edge);
+    return stratum -> edge == 0 || stratum.readNumber(0) > bins.getEdge(edge);
   }
 
   private static NavigableMap<Double, Double> computeKaplanMeier(Strata strata) {
