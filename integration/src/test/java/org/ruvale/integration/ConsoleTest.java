@@ -308,7 +308,7 @@ class ConsoleTest {
     browser.findElement("#export").click();
     Path file = downloadDirectory.resolve("ruvale-" + result.path("query_id").asString() + ".csv");
     browser.waitUntil("the export is saved", () -> Files.exists(file) && Files.size(file) > 0);
-    assertThat(file).content().contains("'" + label);
+    assertThat(file).content().contains("'" + label, ",epoch\r\n").endsWith("," + result.get("epoch") + "\r\n");
   }
 
   @Test
@@ -610,6 +610,109 @@ class ConsoleTest {
             """);
 
     assertThat(label).isEqualTo("for epsilon 2");
+  }
+
+  @Test
+  void enablesRunOnceItsEpochIsPublishedAndOffersNoNewerOneUnderAPin() throws Exception {
+    long epoch = client.fetchLatestEpoch();
+    browser.enterQuery(COUNT_QUERY + "\nepoch: " + (epoch + 1));
+    browser.waitForText("#validation", "not published");
+    Path batch = Files.writeString(cluster.directory.resolve("next.csv"), "record_id\nnext\n");
+    cluster.createSiteClient("hospital-01").ingestFile(batch);
+    browser.waitForText("#run:enabled", "Run for epsilon");
+
+    cluster
+        .runCommand("project pin study-%d --json --days 1 --epoch %d".formatted(projectCount, epoch))
+        .parseOutput();
+    browser.waitForText("#budget", "pinned to epoch " + epoch);
+    browser.enterQuery(COUNT_QUERY);
+    runQuery();
+    assertThat(browser.findElement("#refresh").isDisplayed()).isFalse();
+  }
+
+  @Test
+  void keepsItsOwnDraftBesideThatOfAnotherTab() throws Exception {
+    browser.enterQuery(COUNT_QUERY);
+    browser.driver.executeScript(
+        "localStorage.setItem(arguments[0], JSON.stringify({text: 'other tab', isEdited: true}))",
+        "draft:study-" + projectCount);
+    browser.selectTemplate("incidence");
+    browser.waitForDialog().accept();
+    browser.waitUntil("the template is loaded", () -> !browser.getQueryText().equals(COUNT_QUERY));
+
+    browser.driver.navigate().refresh();
+
+    browser.waitForText("#run", "Run for");
+    assertThat(browser.getQueryText()).isEqualTo(COUNT_QUERY);
+  }
+
+  @Test
+  void followsAWaitingQueryAcrossAReload() throws Exception {
+    var replicas = Stream.of("hospital-01-1", "hospital-01-2").map(cluster.local::getNode).toList();
+    browser.enterQuery(COUNT_QUERY + "\nindex: {select: last, where: bmi > 31.7}");
+    browser.waitForText("#run", "Run for epsilon 0.25");
+    try {
+      for (var replica : replicas) {
+        replica.pause();
+      }
+      browser.findElement("#run").click();
+      browser.waitForText("#validation", "Waiting for hospital-01");
+      browser.driver.navigate().refresh();
+      browser.waitForText("#validation", "Waiting for hospital-01");
+    } finally {
+      for (var replica : replicas) {
+        replica.resume();
+      }
+    }
+    browser.waitUntilDisplayed("#result");
+    assertThat(fetchSpentEpsilon()).isEqualTo(0.25);
+  }
+
+  @Test
+  void plotsAModelThatTheDummyDataIsTooSmallFor() throws Exception {
+    browser.enterQuery(Files.readString(Path.of("../examples/studies/readmission-model.yaml")).strip());
+    browser.findElement("#run-dummy").click();
+    TestCluster.waitUntil(
+        "the result is shown",
+        Duration.ofSeconds(150),
+        () -> browser.findElement("#dummy-notice").isDisplayed());
+
+    assertThat(browser.getText("#warnings")).contains("too few persons for an estimate");
+    assertThat(browser.evaluate(CHART_EXPRESSION).at("/datasets/0/data")).anyMatch(JsonNode::isNumber);
+  }
+
+  @Test
+  void plotsACovariateNamedIntercept() {
+    drawPlot("[{term: 'intercept', odds_ratio: 0.1}, {term: 'intercept', odds_ratio: 2}]", "logistic_regression");
+
+    assertThat(browser.evaluate(CHART_EXPRESSION).at("/datasets/0/data")).hasToString("[2]");
+  }
+
+  @Test
+  void distinguishesLongSurvivalLabelsAndMarksMissingEstimatesAboveTheAxes() throws Exception {
+    drawPlot(
+        "[...'ab'].map(end => ({arm: 'a long name '.repeat(6) + end, from: 0, to: 30}))", "survival");
+
+    assertThat(readChart(PHONE_WIDTH, "long-labels").get("legend")).hasSize(3).doesNotHaveDuplicates();
+    assertThat(browser.getText("#measures figcaption")).contains("name a; 2: ", "name b.");
+    assertThat(
+            browser.evaluate(
+                """
+                (chart => [3, 7].map(index => chart.getDatasetMeta(index).data[0].y)
+                  .map(y => y > 0 && y < chart.chartArea.top))(Chart.getChart(document.querySelector("#measures canvas")))\
+                """))
+        .hasToString("[true,true]");
+  }
+
+  private static void drawPlot(String rows, String type) {
+    browser.driver.executeAsyncScript(
+        """
+        const table = {columns: %2$s ? ["arm", "suppressed"] : ["suppressed"], rows: %1$s};
+        document.getElementById("result").hidden = false;
+        import("/console/plots.js").then(plots => arguments[0](
+          plots.drawPlots(document.getElementById("measures"), table, {type: "%3$s", time: "days"}, {}, [])));
+        """
+            .formatted(rows, type.equals("survival"), type));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.ruvale.gateway.http;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Cache;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -36,8 +38,12 @@ final class DummyDataQueries {
 
   private final Semaphore permit = new Semaphore(1);
 
-  void answerQuery(Context http, String text, QuerySettings network, Pricing pricing)
-      throws IOException {
+  /** A run is deterministic, and its export follows it. */
+  private final Cache<Run, byte[]> results = CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(8).softValues().build();
+
+  private record Run(String canonicalText, QuerySettings settings, long personCount) {}
+
+  void answerQuery(Context http, String text, QuerySettings network, Pricing pricing) throws IOException {
     Requests.checkParameters(http, List.of("dummy_data", "people", "timeout", "format"));
     ResultFormat format = ResultFormat.readFrom(http);
     var settings =
@@ -56,8 +62,13 @@ final class DummyDataQueries {
     Duration timeout =
         Duration.ofSeconds(
             Requests.readNumber(http, "timeout", TIMEOUT.toSeconds(), TIMEOUT.toSeconds()));
-    JsonNode result = runQuery(query, settings, personCount, timeout);
-    format.sendResult(http, Documents.toBytes(result), query.canonicalText());
+    var run = new Run(query.canonicalText(), settings, personCount);
+    byte[] result = results.getIfPresent(run);
+    if (result == null) {
+      result = Documents.toBytes(runQuery(query, settings, personCount, timeout));
+      results.put(run, result);
+    }
+    format.sendResult(http, result, query.canonicalText());
   }
 
   private JsonNode runQuery(

@@ -38,6 +38,11 @@ export function findRefusal(estimate) {
   return `The query costs ${parameter} ${estimate[parameter]}, but the project has ${project[`${parameter}_remaining`]} left.`;
 }
 
+/** A pinned project runs every query on the pin's epoch, unless the query names another. */
+export function isPinned() {
+  return Boolean(project?.pinned_epoch);
+}
+
 export function formatCost(estimate) {
   const cost = estimate.rho ? `rho ${estimate.rho}` : `epsilon ${estimate.epsilon}`;
   return estimate.debited ? "for free" : `for ${cost}`;

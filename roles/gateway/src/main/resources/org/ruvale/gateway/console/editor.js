@@ -85,7 +85,10 @@ function getDraftKey() {
 function saveDraft(hasEdits) {
   isEdited = hasEdits;
   const draft = JSON.stringify({ text: getQueryText(), isEdited });
-  sessionStorage.setItem(getDraftKey(), draft);
+  // A template or a history entry can be loaded again, so it does not replace the tab's edits.
+  if (isEdited || !JSON.parse(sessionStorage.getItem(getDraftKey()))?.isEdited) {
+    sessionStorage.setItem(getDraftKey(), draft);
+  }
   if (isEdited) {
     localStorage.setItem(getDraftKey(), draft);
   }

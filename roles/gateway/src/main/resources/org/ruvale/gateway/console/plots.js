@@ -25,8 +25,13 @@ export function drawPlots(container, { columns, rows }, measure, query, dictiona
   }
   const { field, boundPrefix = "", factor = 1 } = axis;
   const readValue = (row, name) => (Number.isFinite(row[name]) ? row[name] * factor : null);
+  // A covariate can have that name too, but never the first term of a model with an intercept.
+  const isIntercept = (row, index) =>
+    row.term === "intercept" &&
+    measure.type !== "cox_regression" &&
+    (index === 0 || labelGroup(rows[index - 1]) !== labelGroup(row));
   const points = rows
-    .filter((row) => !(axis.part === "term" && row.term === "intercept"))
+    .filter((row, index) => !isIntercept(row, index))
     .map((row) => ({
       label: [labelGroup(row), labelPart(row, axis.part)].filter(Boolean).join(" · ") || "All",
       value: readValue(row, field),

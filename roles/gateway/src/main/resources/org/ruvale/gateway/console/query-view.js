@@ -1,7 +1,7 @@
 // The query view: validation while typing, the Run button, and the actions on a result.
 
 import { awaitResult, fetchDocument, getProjectPath, sendRequest } from "./api.js";
-import { budgetEvents, findRefusal, formatCost, loadBudget } from "./budget.js";
+import { budgetEvents, findRefusal, formatCost, isPinned, loadBudget } from "./budget.js";
 import {
   createElement,
   createSummary,
@@ -32,6 +32,12 @@ const HIDDEN_ESTIMATE_FIELDS = {
   refusal: null,
 };
 const VALIDATION_DELAY_MILLISECONDS = 300;
+/** A refusal can end without an edit, as when the query's epoch is published. */
+const REVALIDATION_DELAY_MILLISECONDS = 2000;
+/** The `{text, queryId}` of the running query, which outlives a reload. */
+const RUNNING_QUERY_KEY = "running-query";
+/** The standard population has about this many times the persons of the dummy data. */
+const DUMMY_EPSILON_FACTOR = 200;
 /** The gateway ends a query on dummy data after 60 s. */
 const DUMMY_DATA_OPTIONS = { timeoutMilliseconds: 75_000 };
 
@@ -41,7 +47,7 @@ const state = {
   validation: null,
   /** The progress message of the running query, or null. */
   progress: null,
-  /** The result on the page: `{text, result, newerEpoch}`. */
+  /** The result on the page: `{text, result, newerEpoch, dummyText}`. */
   shown: null,
 };
 let dictionary = [];
@@ -76,19 +82,24 @@ export async function initializeQueryView() {
   };
   getElement("run").onclick = () => {
     // A query is free only at the dry run's epoch, and a pin can change the default epoch.
-    const { free, epoch } = state.validation.estimate;
-    runAction(() => runQuery(free ? `&epoch=${epoch}` : ""));
+    const { free, epoch, query_id: queryId } = state.validation.estimate;
+    runAction(() => runQuery(free ? `&epoch=${epoch}` : "", queryId));
   };
-  getElement("run-dummy").onclick = () =>
-    runAction(() => runQuery("&dummy_data=true", DUMMY_DATA_OPTIONS));
-  getElement("refresh").onclick = () =>
-    runAction(() => runQuery(`&epoch=${state.shown.newerEpoch}`));
+  getElement("run-dummy").onclick = () => runAction(runOnDummyData);
+  getElement("refresh").onclick = () => {
+    const { query_id: queryId } = state.validation.refreshEstimate;
+    runAction(() => runQuery(`&epoch=${state.shown.newerEpoch}`, queryId));
+  };
   getElement("restore").onclick = () => replaceQueryText(state.shown.text, true);
   getElement("export").onclick = () => runAction(() => exportCsv(state.shown));
   if (getQueryText().trim() === "") {
     await loadTemplate(COUNT_TEMPLATE_PATH);
   }
   scheduleValidation();
+  const runningQuery = JSON.parse(sessionStorage.getItem(RUNNING_QUERY_KEY));
+  if (runningQuery !== null) {
+    runAction(() => resumeQuery(runningQuery));
+  }
 }
 
 /** Shows the query of the history's `entry`, with its result if it has one. This spends nothing. */
@@ -118,6 +129,7 @@ function showDictionary() {
     kind: column.kind,
     values:
       column.levels ??
+      column.system ??
       (column.min === undefined ? "" : `${formatValue(column.min)} to ${formatValue(column.max)}`),
   }));
   getElement("dictionary").replaceChildren(createTable(rows));
@@ -145,7 +157,7 @@ async function validateQuery() {
     });
   try {
     validation.estimate = await estimateCost("");
-    if (state.shown?.newerEpoch && state.shown.text === validation.text) {
+    if (state.shown?.newerEpoch && state.shown.text === validation.text && !isPinned()) {
       validation.refreshEstimate = await estimateCost(`&epoch=${state.shown.newerEpoch}`).catch(
         () => undefined,
       );
@@ -163,18 +175,63 @@ async function validateQuery() {
         : createSummary({ ...estimate, ...HIDDEN_ESTIMATE_FIELDS, sites: estimate.sites.length }),
     );
     updateControls();
+    if (error ? !error.problem?.position : estimate.refusal) {
+      validationTimer = setTimeout(validateQuery, REVALIDATION_DELAY_MILLISECONDS);
+    }
   }
 }
 
 /** Runs the editor's text. After a lost connection it is sent again only while it is unchanged. */
-async function runQuery(parameters, requestOptions = {}) {
+async function runQuery(parameters, queryId) {
   const text = getQueryText();
+  sessionStorage.setItem(RUNNING_QUERY_KEY, JSON.stringify({ text, queryId }));
+  await showRun(text, () => submitQuery(text, parameters, { body: text }));
+}
+
+/** Follows the query that was running before a reload. This submits nothing. */
+async function resumeQuery({ text, queryId }) {
+  const path = `${getProjectPath()}/queries/${queryId}?format=rows`;
+  await showRun(text, () => awaitResult(path, {}, showProgress));
+}
+
+/** If the generated population is too small for any estimate, it imitates the noise of a large one. */
+async function runOnDummyData() {
+  const text = getQueryText();
+  const runText = async (body) => ({
+    ...(await submitQuery(text, "&dummy_data=true", { ...DUMMY_DATA_OPTIONS, body })),
+    dummyText: body,
+  });
+  await showRun(text, async () => {
+    const run = await runText(text);
+    const { query, epsilon, cells, measures } = run.result;
+    const hasEstimate = (cell) => !cell.suppressed && cell.coefficients !== null;
+    if ((cells ?? Object.values(measures).flat()).some(hasEstimate) || epsilon === undefined) {
+      return run;
+    }
+    const { budget_share: _, ...fields } = query;
+    const scaledText = JSON.stringify({ ...fields, epsilon: DUMMY_EPSILON_FACTOR * epsilon });
+    const scaledRun = await runText(scaledText).catch(() => run);
+    if (scaledRun !== run) {
+      scaledRun.result.all_warnings.unshift(
+        `the dummy data has too few persons for an estimate at epsilon ${epsilon}, so this run has the relative noise of ${DUMMY_EPSILON_FACTOR} times as many`,
+      );
+    }
+    return scaledRun;
+  });
+}
+
+function submitQuery(text, parameters, options) {
+  const path = `${getProjectPath()}/queries?format=rows${parameters}`;
+  return awaitResult(path, { ...options, canRetry: () => text === getQueryText() }, showProgress);
+}
+
+/** Shows the progress of `fetchResult`, and then its result as that of `text`. */
+async function showRun(text, fetchResult) {
   showProgress({});
   try {
-    const options = { ...requestOptions, body: text, canRetry: () => text === getQueryText() };
-    const path = `${getProjectPath()}/queries?format=rows${parameters}`;
-    setResult(text, await awaitResult(path, options, showProgress));
+    setResult(text, await fetchResult());
   } finally {
+    sessionStorage.removeItem(RUNNING_QUERY_KEY);
     state.progress = null;
     state.validation = null;
     scheduleValidation();
@@ -187,8 +244,8 @@ function showProgress({ unavailable_sites: sites = [] }) {
   updateControls();
 }
 
-function setResult(text, { result, newerEpoch }) {
-  state.shown = { text, result, newerEpoch };
+function setResult(text, { result, newerEpoch, dummyText }) {
+  state.shown = { text, result, newerEpoch, dummyText };
   state.validation = null;
   scheduleValidation();
   showResult(result, dictionary);
@@ -234,14 +291,28 @@ function updateControls() {
   }
 }
 
-/** A result on dummy data is not stored, but a second run repeats it. */
-async function exportCsv({ text: body, result }) {
+/** A result on dummy data is not stored, but the gateway keeps the last few. */
+async function exportCsv({ dummyText: body, result }) {
   const queryId = result.query_id;
   const path = `${getProjectPath()}/queries`;
   const { text } = await (result.dummy_data
     ? sendRequest(`${path}?format=csv&dummy_data=true`, { ...DUMMY_DATA_OPTIONS, body })
     : sendRequest(`${path}/${queryId}?format=csv`));
-  const href = URL.createObjectURL(new Blob([text], { type: "text/csv" }));
+  const csv = result.dummy_data ? text : appendEpochColumn(text, result);
+  const href = URL.createObjectURL(new Blob([csv], { type: "text/csv" }));
   createElement("a", { href, download: `ruvale-${queryId}.csv` }).click();
   URL.revokeObjectURL(href);
+}
+
+/** A line break in quotes belongs to a label. A group that is named `epoch` keeps that name. */
+function appendEpochColumn(csv, { epoch, columns }) {
+  let cell = columns.includes("epoch") ? "result_epoch" : "epoch";
+  return csv.replace(/"[^"]*"|\r\n/g, (token) => {
+    if (token !== "\r\n") {
+      return token;
+    }
+    const lineEnd = `,${cell}\r\n`;
+    cell = epoch;
+    return lineEnd;
+  });
 }

@@ -4,6 +4,11 @@ import { formatValue } from "./dom.js";
 import { COLORS, createValueAxis, drawChart, MUTED_COLOR, wrapText } from "./figure.js";
 
 const MAX_CHART_COUNT = 4;
+/** A longer label may be cut short in a phone's legend, so the caption has it in full. */
+const MAX_LEGEND_LENGTH = 32;
+/** Each curve has a row of marks above the axes, whose plot is about 250 pixels high. */
+const MARK_ROW_PIXELS = 13;
+const MARK_ROW_SHARE = 0.045;
 
 /** Draws the rows of each group as a curve, with one chart for each palette of groups. */
 export function drawSurvivalCharts(container, rowsByGroup, timeTitle) {
@@ -22,13 +27,23 @@ export function drawSurvivalCharts(container, rowsByGroup, timeTitle) {
   ].join(" ");
   for (let start = 0; start < Math.max(1, shownCurves.length); start += COLORS.length) {
     const chartCurves = shownCurves.slice(start, start + COLORS.length);
-    drawChart(container, "line", caption, (width) => configureChart(chartCurves, timeTitle, width));
+    const isNumbered = chartCurves.some(({ label }) => label.length > MAX_LEGEND_LENGTH);
+    const namedCurves = chartCurves.map(({ label, rows }, index) => ({
+      label: isNumbered ? `${start + index + 1}: ${label}` : label,
+      rows,
+    }));
+    const names = isNumbered ? ` Curves ${namedCurves.map(({ label }) => label).join("; ")}.` : "";
+    drawChart(container, "line", caption + names, (width) =>
+      configureChart(namedCurves, timeTitle, width),
+    );
   }
 }
 
 function configureChart(curves, timeTitle, width) {
   const datasets = curves.flatMap((curve, index) => createDatasets(curve, index, width));
-  if (datasets.some((dataset) => dataset.yAxisID === "marks" && dataset.data.length > 0)) {
+  const hasMarks = datasets.some(({ yAxisID, data }) => yAxisID === "marks" && data.length > 0);
+  const markHeight = hasMarks ? MARK_ROW_PIXELS * (curves.length + 1) : 0;
+  if (hasMarks) {
     datasets.push({
       label: "suppressed count or no estimate",
       data: [],
@@ -41,9 +56,10 @@ function configureChart(curves, timeTitle, width) {
   const survivalAxis = createValueAxis("Survival (%)", width);
   timeAxis.ticks.display = survivalAxis.ticks.display = curves.length > 0;
   return {
-    height: 380,
+    height: 380 + markHeight,
     data: { datasets },
     options: {
+      layout: { padding: { top: markHeight } },
       interaction: { mode: "nearest", intersect: false },
       scales: {
         x: { ...timeAxis, bounds: "data" },
@@ -110,7 +126,11 @@ function createDatasets({ label, rows }, index, width) {
     { ...createBound("upper", "upper_95"), fill: "-1" },
     {
       label: `${label}: suppressed count or no estimate`,
-      data: incompleteRows.map((row) => ({ x: (row.from + row.to) / 2, y: 0.035 * (index + 1) })),
+      data: incompleteRows.map((row) => ({
+        x: (row.from + row.to) / 2,
+        y: 1 + MARK_ROW_SHARE * (index + 1),
+      })),
+      clip: false,
       yAxisID: "marks",
       showLine: false,
       pointStyle: "crossRot",
