@@ -308,7 +308,10 @@ class ConsoleTest {
     browser.findElement("#export").click();
     Path file = downloadDirectory.resolve("ruvale-" + result.path("query_id").asString() + ".csv");
     browser.waitUntil("the export is saved", () -> Files.exists(file) && Files.size(file) > 0);
-    assertThat(file).content().contains("'" + label, ",epoch\r\n").endsWith("," + result.get("epoch") + "\r\n");
+    assertThat(file)
+        .content()
+        .contains("'" + label, ",epoch\r\n")
+        .endsWith("," + result.get("epoch") + "\r\n");
   }
 
   @Test
@@ -622,7 +625,8 @@ class ConsoleTest {
     browser.waitForText("#run:enabled", "Run for epsilon");
 
     cluster
-        .runCommand("project pin study-%d --json --days 1 --epoch %d".formatted(projectCount, epoch))
+        .runCommand(
+            "project pin study-%d --json --days 1 --epoch %d".formatted(projectCount, epoch))
         .parseOutput();
     browser.waitForText("#budget", "pinned to epoch " + epoch);
     browser.enterQuery(COUNT_QUERY);
@@ -670,7 +674,8 @@ class ConsoleTest {
 
   @Test
   void plotsAModelThatTheDummyDataIsTooSmallFor() throws Exception {
-    browser.enterQuery(Files.readString(Path.of("../examples/studies/readmission-model.yaml")).strip());
+    browser.enterQuery(
+        Files.readString(Path.of("../examples/studies/readmission-model.yaml")).strip());
     browser.findElement("#run-dummy").click();
     TestCluster.waitUntil(
         "the result is shown",
@@ -678,12 +683,15 @@ class ConsoleTest {
         () -> browser.findElement("#dummy-notice").isDisplayed());
 
     assertThat(browser.getText("#warnings")).contains("too few persons for an estimate");
-    assertThat(browser.evaluate(CHART_EXPRESSION).at("/datasets/0/data")).anyMatch(JsonNode::isNumber);
+    assertThat(browser.evaluate(CHART_EXPRESSION).at("/datasets/0/data"))
+        .anyMatch(JsonNode::isNumber);
   }
 
   @Test
   void plotsACovariateNamedIntercept() {
-    drawPlot("[{term: 'intercept', odds_ratio: 0.1}, {term: 'intercept', odds_ratio: 2}]", "logistic_regression");
+    drawPlot(
+        "[{term: 'intercept', odds_ratio: 0.1}, {term: 'intercept', odds_ratio: 2}]",
+        "logistic_regression");
 
     assertThat(browser.evaluate(CHART_EXPRESSION).at("/datasets/0/data")).hasToString("[2]");
   }
@@ -691,9 +699,12 @@ class ConsoleTest {
   @Test
   void distinguishesLongSurvivalLabelsAndMarksMissingEstimatesAboveTheAxes() throws Exception {
     drawPlot(
-        "[...'ab'].map(end => ({arm: 'a long name '.repeat(6) + end, from: 0, to: 30}))", "survival");
+        "[...'ab'].map(end => ({arm: 'a long name '.repeat(6) + end, from: 0, to: 30}))",
+        "survival");
 
-    assertThat(readChart(PHONE_WIDTH, "long-labels").get("legend")).hasSize(3).doesNotHaveDuplicates();
+    assertThat(readChart(PHONE_WIDTH, "long-labels").get("legend"))
+        .hasSize(3)
+        .doesNotHaveDuplicates();
     assertThat(browser.getText("#measures figcaption")).contains("name a; 2: ", "name b.");
     assertThat(
             browser.evaluate(

@@ -290,6 +290,37 @@ class SiteTest extends SiteFixture {
   }
 
   @Test
+  void ingestsTheValidRowsOfStandardInputAndWritesTheOthers() throws Exception {
+    Path rejects = cluster.directory.resolve("rejects.csv");
+    String csv = "record_id,bmi\npiped-1,25\npiped-2,82\n";
+    Object[] command = {
+      "ingest",
+      "--cluster",
+      cluster.local.getDirectory(),
+      "--site",
+      SITE,
+      "--json",
+      "--rejects",
+      rejects,
+      "-"
+    };
+
+    for (boolean isReplayed : List.of(false, true)) {
+      JsonNode receipt = CommandResult.runWithInput(csv, command).parseOutput();
+
+      assertThat(
+              Stream.of("file", "row_count", "added", "rejected", "replayed")
+                  .map(x -> receipt.path(x).asString()))
+          .containsExactly("-", "2", "1", "1", Boolean.toString(isReplayed));
+      assertThat(Files.readString(rejects))
+          .startsWith("rejected_line,rejected_cause,record_id,bmi\r\n3,")
+          .contains("bmi: ", "80.0")
+          .endsWith(",piped-2,82\r\n");
+      Files.delete(rejects);
+    }
+  }
+
+  @Test
   void laterFileRemovesTheAgesOfADefaultBirthDateAndTheFirstStaysARetry() throws Exception {
     var random = new Random(1);
     Supplier<String> createName =

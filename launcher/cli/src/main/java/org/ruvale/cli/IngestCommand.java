@@ -2,6 +2,7 @@ package org.ruvale.cli;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -31,6 +32,8 @@ final class IngestCommand implements Callable<Integer> {
   /** All files are durable, but one is deferred. Status 0 would promise the next epoch. */
   private static final int DEFERRED_EXIT_STATUS = 3;
 
+  private static final Path STANDARD_INPUT = Path.of("-");
+
   @Mixin ProfileOption profileOption;
   @Mixin OutputOption output;
   @Mixin InputFormatOptions format;
@@ -45,7 +48,7 @@ final class IngestCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
       arity = "1..*",
-      description = "CSV, gzipped CSV or Parquet files, in ingest order.")
+      description = "CSV, gzipped CSV or Parquet files, in ingest order; - is standard input.")
   List<Path> files;
 
   @Option(
@@ -68,10 +71,35 @@ final class IngestCommand implements Callable<Integer> {
       description = "If this batch is lost for good: replace all the site's records by the file's.")
   @Nullable String lostBatchId;
 
+  @Option(
+      names = "--rejects",
+      paramLabel = "FILE",
+      description =
+          "Accept the valid rows, and write the others to this CSV file with their causes.")
+  @Nullable Path rejectsPath;
+
   @Mixin PublicationTimeoutOption timeoutOption;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (!files.contains(STANDARD_INPUT)) {
+      return ingestFiles(files);
+    }
+    if (files.size() > 1) {
+      throw new IllegalArgumentException(
+          "- reads one batch from standard input; give no other file");
+    }
+    // An upload declares its length and may be retried. Only the owner can read a temporary file.
+    Path copy = Files.createTempFile("ruvale-ingest", "");
+    copy.toFile().deleteOnExit();
+    try (OutputStream stream = Files.newOutputStream(copy)) {
+      System.in.transferTo(stream);
+    }
+    return ingestFiles(List.of(copy));
+  }
+
+  /** Uploads {@code sources}, which have the contents of {@link #files}. */
+  private int ingestFiles(List<Path> sources) throws IOException, InterruptedException {
     if (idempotencyKey != null && files.size() > 1) {
       throw new IllegalArgumentException("--idempotency-key identifies one batch; give one file");
     }
@@ -82,11 +110,18 @@ final class IngestCommand implements Callable<Integer> {
       }
       parameters.add(Map.entry("replace_lost_batch", lostBatchId));
     }
-    for (Path file : files) {
+    for (Path file : sources) {
       if (!Files.isRegularFile(file)) {
         throw new IOException(
             file + (Files.exists(file) ? " is not a regular file" : " does not exist"));
       }
+    }
+    if (rejectsPath != null) {
+      if (files.size() > 1) {
+        throw new IllegalArgumentException("--rejects has the rows of one file; give one file");
+      }
+      new RejectsFile(rejectsPath).checkWritable(sources.getFirst());
+      parameters.add(Map.entry("reject_rows", "true"));
     }
     SiteClient client = profileOption.connectSite(site);
     Duration timeout = timeoutOption.getTimeout();
@@ -94,7 +129,7 @@ final class IngestCommand implements Callable<Integer> {
     var uploads =
         new FileUploads(
             client,
-            files,
+            sources,
             (file, isDryRun) ->
                 uploadFile(
                     client,
@@ -111,6 +146,9 @@ final class IngestCommand implements Callable<Integer> {
         throw e;
       }
     }
+    if (rejectsPath != null) {
+      new RejectsFile(rejectsPath).moveRows(batches.getFirst().asObject());
+    }
     int exitStatus = 0;
     for (int index = 0; index < files.size(); index++) {
       Path file = files.get(index);
@@ -123,7 +161,12 @@ final class IngestCommand implements Callable<Integer> {
         exitStatus = noWait ? 0 : DEFERRED_EXIT_STATUS;
       }
       ObjectNode report = batch.asObject().objectNode().put("file", file.toString());
-      output.printDocument(report.setAll(batch.asObject()));
+      report.setAll(batch.asObject());
+      if (rejectsPath != null) {
+        // A later receipt has only the accepted rows.
+        report.setAll(batches.get(index).asObject().retain("row_count", "rejected"));
+      }
+      output.printDocument(report);
     }
     return exitStatus;
   }

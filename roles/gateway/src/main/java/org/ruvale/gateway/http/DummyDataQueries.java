@@ -1,9 +1,9 @@
 package org.ruvale.gateway.http;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.Cache;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
@@ -39,7 +39,8 @@ final class DummyDataQueries {
   private final Semaphore permit = new Semaphore(1);
 
   /** A run is deterministic, and its export follows it. */
-  private final Cache<Run, byte[]> results = CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(8).softValues().build();
+  private final Cache<Run, byte[]> results =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(8).softValues().build();
 
   private record Run(String canonicalText, QuerySettings settings, long personCount) {}
 

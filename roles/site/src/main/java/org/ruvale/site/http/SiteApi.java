@@ -40,6 +40,7 @@ import org.ruvale.node.RequestBodies;
 import org.ruvale.site.PeerHistoryCheck;
 import org.ruvale.site.ingest.BatchReceipt;
 import org.ruvale.site.ingest.Ingester;
+import org.ruvale.site.ingest.RejectedRows;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.linkage.LinkageKeys;
@@ -50,6 +51,7 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The routes of a site's HTTPS API.
@@ -74,6 +76,7 @@ public record SiteApi(
   private static final List<String> UPLOAD_PARAMETERS =
       List.of(
           "dry_run",
+          "reject_rows",
           "replace_lost_batch",
           "date_format",
           "charset",
@@ -128,28 +131,41 @@ public record SiteApi(
     QueryParameters parameters = QueryParameters.parseRequest(request);
     parameters.checkNames(UPLOAD_PARAMETERS);
     InputFormat format = parseFormat(parameters);
-    String dryRun = requireNonNullElse(parameters.getValue("dry_run"), "false");
-    checkRequest(dryRun.matches("true|false"), "dry_run must be true or false");
+    boolean isDryRun = parseFlag(parameters, "dry_run");
+    RejectedRows rejects = parseFlag(parameters, "reject_rows") ? new RejectedRows() : null;
     String idempotencyKey = parseIdempotencyKey(request);
     ConnectionLimit.exemptConnection(request);
     InputStream body = request.bodyInputStream();
     String lostBatchId = parameters.getValue("replace_lost_batch");
+    BatchReceipt receipt;
     if (lostBatchId != null) {
       checkRequest(idempotencyKey == null, "replace_lost_batch takes no Idempotency-Key");
-      sendReceipt(
-          request, ingester.replaceRecords(body, format, lostBatchId, dryRun.equals("true")));
-      return;
+      receipt = ingester.replaceRecords(body, format, rejects, lostBatchId, isDryRun);
+    } else if (!isReady.getAsBoolean()) {
+      checkAvailable(!isDryRun);
+      receipt = ingester.recreateBatch(body, format, rejects);
+    } else if (isDryRun) {
+      receipt = ingester.validateUpload(body, format, rejects, idempotencyKey);
+    } else {
+      receipt = ingester.ingestUpload(body, format, rejects, idempotencyKey, parseWait(request));
     }
-    if (!isReady.getAsBoolean()) {
-      checkAvailable(dryRun.equals("false"));
-      sendReceipt(request, ingester.recreateBatch(body, format));
-      return;
+    sendReceipt(request, receipt);
+    if (rejects != null) {
+      ObjectNode document = JSON.valueToTree(receipt);
+      sendJson(
+          request,
+          document
+              .put("row_count", receipt.summary().rowCount() + rejects.listRows().size())
+              .put("rejected", rejects.listRows().size())
+              .putPOJO("header", rejects.getHeader())
+              .putPOJO("rejected_rows", rejects.listRows()));
     }
-    sendReceipt(
-        request,
-        dryRun.equals("true")
-            ? ingester.validateUpload(body, format, idempotencyKey)
-            : ingester.ingestUpload(body, format, idempotencyKey, parseWait(request)));
+  }
+
+  private static boolean parseFlag(QueryParameters parameters, String name) {
+    String value = requireNonNullElse(parameters.getValue(name), "false");
+    checkRequest(value.matches("true|false"), name + " must be true or false");
+    return value.equals("true");
   }
 
   private void getBatch(Context request) {

@@ -3,6 +3,7 @@ package org.ruvale.site.ingest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -24,10 +25,13 @@ import org.ruvale.site.segment.QualitySummary;
 final class BatchParser {
   private final RowSource source;
   private final SortedRows sortedRows;
+  private final @Nullable RejectedRows rejectedRows;
   private final BatchStatistics statistics = new BatchStatistics();
   private @Nullable InvalidBatchException syntaxError;
 
-  BatchParser(RowSource source, SortedRows sortedRows) {
+  /** Without {@code rejectedRows}, an invalid row rejects the file. */
+  BatchParser(RowSource source, SortedRows sortedRows, @Nullable RejectedRows rejectedRows) {
+    this.rejectedRows = rejectedRows;
     this.source = source;
     this.sortedRows = sortedRows;
   }
@@ -50,8 +54,9 @@ final class BatchParser {
               Gatherers.mapConcurrent(
                   threadCount,
                   rows ->
-                      new RowGroupEncoder(schema, header, types, parser, computeKey)
-                          .encodeRows(rows)))
+                      encodeRows(
+                          rows,
+                          () -> new RowGroupEncoder(schema, header, types, parser, computeKey))))
           .forEachOrdered(this::appendRowGroup);
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -63,12 +68,29 @@ final class BatchParser {
         statistics
             .summarizeBatch(header.ignoredColumns(), source.getNotes())
             .withNotes(parser.listNotes());
+    if (rejectedRows != null) {
+      rejectedRows.setHeader(header.row().cells());
+      rejectedRows.checkValidRowCount(statistics.rowCount);
+    }
     sortedRows.sortRows();
     return new ParsedBatch(
         schema,
         header.getFileColumn(Header.RECORD_ID),
         sortedRows,
         quality.withNotes(FrequentIdentifiers.listNotes(sortedRows, schema)));
+  }
+
+  /** Encodes the valid rows again, so that the statistics have no other. */
+  private RowGroupEncoder.Result encodeRows(
+      PackedRows rows, Supplier<RowGroupEncoder> createEncoder) {
+    PackedRows remainingRows = rows;
+    RowGroupEncoder.Result result = createEncoder.get().encodeRows(rows);
+    while (rejectedRows != null && result.statistics().hasErrors()) {
+      remainingRows =
+          rejectedRows.removeInvalidRows(remainingRows, result.statistics().listErrors());
+      result = createEncoder.get().encodeRows(remainingRows);
+    }
+    return result;
   }
 
   private List<CellType> listCellTypes(Header header) {

@@ -23,6 +23,7 @@ final class BatchStatistics {
   final UnreadableCells sexes = new UnreadableCells("values of sex that count as unknown");
   long rowCount;
   long withdrawalCount;
+  long ageCount;
 
   private final List<InputError> errors = new ArrayList<>();
   private long errorCount;
@@ -36,6 +37,11 @@ final class BatchStatistics {
 
   boolean hasErrors() {
     return errorCount > 0;
+  }
+
+  /** Returns the first errors. */
+  List<InputError> listErrors() {
+    return errors;
   }
 
   /** Throws {@link InvalidBatchException} if there is an error. */
@@ -52,6 +58,7 @@ final class BatchStatistics {
     identifierProblems.addAll(other.identifierProblems);
     rowCount += other.rowCount;
     withdrawalCount += other.withdrawalCount;
+    ageCount += other.ageCount;
     birthDates.addAll(other.birthDates);
     sexes.addAll(other.sexes);
     other.errors.forEach(this::addError);
@@ -68,6 +75,11 @@ final class BatchStatistics {
     for (UnreadableCells cells : List.of(birthDates, sexes)) {
       cells.findRejection().ifPresent(this::addError);
       cells.findNote().ifPresent(notes::add);
+    }
+    if (ageCount == 0 && identifierProblems.contains("partial_birth_date")) {
+      notes.add(
+          "no row has an age, which needs start_date and either a full birth_date or birth_year; send"
+              + " years of birth in the column birth_year");
     }
     checkErrors();
     return new QualitySummary(

@@ -52,6 +52,9 @@ final class CellParser {
   private static final Set<String> UNKNOWN_SEXES =
       Set.of("u", "un", "unk", "unknown", "x", "?", "0", "9", "not stated");
 
+  private static final Pattern BIRTH_YEAR = Pattern.compile("(18|19|20)\\d\\d");
+  private static final Set<String> UNKNOWN_YEARS = Set.of("0", "0000", "9999");
+
   private static final NumberParser TYPED_NUMBERS = new NumberParser(".");
 
   /** Null markers that are also names, unless they have the letter case of a data frame. */
@@ -101,6 +104,17 @@ final class CellParser {
       return "";
     }
     return NumericText.checkExact(NumericText.removeZeroFraction(text));
+  }
+
+  /** Returns the four digits of a {@code birth_year}, or an empty text if it is unknown. */
+  static String parseBirthYear(String text) {
+    String year = NumericText.removeZeroFraction(text);
+    if (NullMarkers.isNull(year) || UNKNOWN_YEARS.contains(year)) {
+      return "";
+    }
+    checkArgument(
+        BIRTH_YEAR.matcher(year).matches(), "expected a year of four digits, such as 1950");
+    return year;
   }
 
   /** Returns whether a {@code sex} without a value says that the sex is unknown. */

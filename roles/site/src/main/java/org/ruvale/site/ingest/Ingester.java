@@ -65,21 +65,28 @@ public final class Ingester {
 
   /** Validates a file and stores nothing. */
   public BatchReceipt validateUpload(
-      InputStream upload, InputFormat format, @Nullable String idempotencyKey)
+      InputStream upload,
+      InputFormat format,
+      @Nullable RejectedRows rejectedRows,
+      @Nullable String idempotencyKey)
       throws IOException, InterruptedException {
-    try (UploadReader.Upload parsed = reader.readUpload(upload, format)) {
+    try (UploadReader.Upload parsed = reader.readUpload(upload, format, rejectedRows)) {
       return committer.previewBatch(parsed.batch(), parsed.digest(), idempotencyKey);
     }
   }
 
   /** Commits a file as a batch, and waits up to {@code timeout} for its acknowledgement. */
   public BatchReceipt ingestUpload(
-      InputStream upload, InputFormat format, @Nullable String idempotencyKey, Duration timeout)
+      InputStream upload,
+      InputFormat format,
+      @Nullable RejectedRows rejectedRows,
+      @Nullable String idempotencyKey,
+      Duration timeout)
       throws IOException, InterruptedException {
     Outcome outcome;
     Trace trace = new Trace("upload");
     uploadCount.incrementAndGet();
-    try (UploadReader.Upload parsed = reader.readUpload(upload, format)) {
+    try (UploadReader.Upload parsed = reader.readUpload(upload, format, rejectedRows)) {
       trace.endPhase("parse");
       Failpoints.hit("site.batch-validated");
       if (parsed.batch().rows().getRowCount() == 0) {
@@ -109,9 +116,13 @@ public final class Ingester {
 
   /** Commits a file as all the site's records, if the segment of {@code lostBatchId} is lost. */
   public BatchReceipt replaceRecords(
-      InputStream upload, InputFormat format, String lostBatchId, boolean isDryRun)
+      InputStream upload,
+      InputFormat format,
+      @Nullable RejectedRows rejectedRows,
+      String lostBatchId,
+      boolean isDryRun)
       throws IOException, InterruptedException {
-    try (UploadReader.Upload parsed = reader.readUpload(upload, format)) {
+    try (UploadReader.Upload parsed = reader.readUpload(upload, format, rejectedRows)) {
       if (isDryRun) {
         return new BatchReceipt(
             null,
@@ -127,9 +138,10 @@ public final class Ingester {
   }
 
   /** Answers the retry of the upload whose segment is missing, and stores that segment again. */
-  public BatchReceipt recreateBatch(InputStream upload, InputFormat format)
+  public BatchReceipt recreateBatch(
+      InputStream upload, InputFormat format, @Nullable RejectedRows rejectedRows)
       throws IOException, InterruptedException {
-    try (UploadReader.Upload parsed = reader.readUpload(upload, format)) {
+    try (UploadReader.Upload parsed = reader.readUpload(upload, format, rejectedRows)) {
       return awaitOutcome(
           committer.recreateBatch(parsed.batch(), parsed.digest()), Duration.ZERO, false);
     }

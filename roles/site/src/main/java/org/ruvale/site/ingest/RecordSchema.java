@@ -21,6 +21,9 @@ import org.ruvale.site.segment.RowGroup;
  */
 public record RecordSchema(
     DataDictionary dictionary, List<String> extraIdentifiers, StandbyLayout standbyLayout) {
+  /** An input column that is not stored. It gives the age of a row without a full birth date. */
+  static final String BIRTH_YEAR = "birth_year";
+
   /**
    * Throws {@link IllegalArgumentException} if a header or a query could not distinguish two of a
    * new network's columns, derived ones included.
@@ -29,7 +32,7 @@ public record RecordSchema(
     // The column "sex" is both a standard identifier and clinical.
     List<String> names =
         Stream.of(
-                Stream.of(Header.RECORD_ID, RowGroup.DELETED, RowGroup.AGE_CORRECTION),
+                Stream.of(Header.RECORD_ID, RowGroup.DELETED, RowGroup.AGE_CORRECTION, BIRTH_YEAR),
                 Identities.STANDARD_IDENTIFIERS.stream().filter(name -> !name.equals("sex")),
                 ColumnEncoding.listColumns(dictionary).stream().map(DataDictionary.Column::name),
                 extraIdentifiers.stream())
@@ -49,6 +52,14 @@ public record RecordSchema(
 
   List<String> listIdentifiers() {
     return Identities.listIdentifiers(extraIdentifiers);
+  }
+
+  /** A network of an earlier release can have declared a column of that name. */
+  boolean readsBirthYear() {
+    return Stream.concat(
+            extraIdentifiers.stream(),
+            dictionary.columns().stream().map(DataDictionary.Column::name))
+        .noneMatch(name -> Header.normalizeName(name).equals(Header.normalizeName(BIRTH_YEAR)));
   }
 
   /** A column of a segment. */
@@ -73,6 +84,7 @@ public record RecordSchema(
     return Stream.of(
             Stream.of(Header.RECORD_ID, RowGroup.DELETED),
             listIdentifiers().stream(),
+            Stream.of(BIRTH_YEAR).filter(_ -> readsBirthYear()),
             dictionary.columns().stream().map(DataDictionary.Column::name))
         .flatMap(names -> names)
         .distinct()

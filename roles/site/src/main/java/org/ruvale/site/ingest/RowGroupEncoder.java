@@ -53,6 +53,12 @@ final class RowGroupEncoder {
   private final int startDateIndex;
   private final int endDateIndex;
   private final int sexIndex;
+  private final boolean readsBirthYear;
+
+  /**
+   * The current row's {@code birth_year}; empty if its birth date is complete or has another year.
+   */
+  private String birthYear = "";
 
   private final BatchStatistics statistics = new BatchStatistics();
   private final CellBuffer cells = new CellBuffer();
@@ -94,6 +100,7 @@ final class RowGroupEncoder {
     startDateIndex = clinicalNames.indexOf("start_date");
     endDateIndex = clinicalNames.indexOf("end_date");
     sexIndex = clinicalNames.indexOf("sex");
+    readsBirthYear = schema.readsBirthYear();
     emptyCellCounts = new int[header.row().cells().size()];
   }
 
@@ -207,6 +214,15 @@ final class RowGroupEncoder {
       identity[index] =
           parseCell(row, column, text -> CellParser.parseIdentifier(column, text), "");
     }
+    birthYear =
+        readsBirthYear
+            ? parseCell(row, RecordSchema.BIRTH_YEAR, CellParser::parseBirthYear, "")
+            : "";
+    if (identity[birthDateIndex].isEmpty()) {
+      identity[birthDateIndex] = birthYear;
+    } else if (!identity[birthDateIndex].contains(birthYear)) {
+      birthYear = "";
+    }
     int cellIndex = header.getCellIndex(Identities.BIRTH_DATE);
     CellParser.BirthDate birthDate =
         parser.parseBirthDate(
@@ -221,6 +237,7 @@ final class RowGroupEncoder {
             Identities.createIdentity(recordId, Arrays.asList(identity)));
     int flags = summary.flags();
     boolean isPlaceholder = DataQualityFlag.PLACEHOLDER_BIRTH_DATE.isSet(flags);
+    birthYear = birthDate.date() == null ? birthYear : "";
     for (; flags != 0; flags &= flags - 1) {
       flagCounts[Integer.numberOfTrailingZeros(flags)]++;
     }
@@ -284,7 +301,12 @@ final class RowGroupEncoder {
     if (birthDate != null && startDate != RowGroup.NULL) {
       ColumnEncoding.computeAge(birthDate, LocalDate.ofEpochDay(startDate))
           .ifPresent(age -> values[values.length - 1] = age);
+    } else if (!birthYear.isEmpty() && startDate != RowGroup.NULL) {
+      ColumnEncoding.computeAge(
+              LocalDate.of(Integer.parseInt(birthYear), 1, 1), LocalDate.ofEpochDay(startDate))
+          .ifPresent(age -> values[values.length - 1] = age);
     }
+    statistics.ageCount += values[values.length - 1] == RowGroup.NULL ? 0 : 1;
   }
 
   /** Returns {@code absentValue} if the file lacks the column or the cell is invalid. */

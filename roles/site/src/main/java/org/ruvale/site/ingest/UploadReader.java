@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.zip.ZipException;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.TeeInputStream;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.site.input.RowSource;
@@ -46,12 +47,13 @@ final class UploadReader {
     this.environment = environment;
   }
 
-  Upload readUpload(InputStream body, InputFormat format) throws IOException, InterruptedException {
+  Upload readUpload(InputStream body, InputFormat format, @Nullable RejectedRows rejectedRows)
+      throws IOException, InterruptedException {
     try (TemporaryFile file = environment.segments().createTemporaryFile()) {
       IOUtils.copyLarge(body, file, new byte[RowSource.BUFFER_BYTES]);
       parsers.acquire();
       try {
-        return parseFile(file.getPath(), format);
+        return parseFile(file.getPath(), format, rejectedRows);
       } finally {
         parsers.release();
       }
@@ -62,7 +64,8 @@ final class UploadReader {
     }
   }
 
-  private Upload parseFile(Path file, InputFormat format) throws IOException {
+  private Upload parseFile(Path file, InputFormat format, @Nullable RejectedRows rejectedRows)
+      throws IOException {
     String options = format.formatOptions();
     Hasher hasher = environment.secrets().uploadDigests().newHasher();
     hasher.putInt(options.length()).putString(options, UTF_8);
@@ -75,7 +78,7 @@ final class UploadReader {
                 content -> new TeeInputStream(content, Funnels.asOutputStream(hasher)),
                 environment.spoolDirectory())) {
       ParsedBatch batch =
-          new BatchParser(source, rows)
+          new BatchParser(source, rows, rejectedRows)
               .parseBatch(
                   environment.schema().get(),
                   format,

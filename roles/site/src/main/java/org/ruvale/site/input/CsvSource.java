@@ -43,6 +43,9 @@ public final class CsvSource implements RowSource {
   /** One word with a digit, unlike a title or a column's label. */
   private static final Pattern TYPICAL_RECORD_ID = Pattern.compile("(?=.*\\d)\\S+");
 
+  private static final Pattern JSON_START = Pattern.compile("\\s*(\\[\\s*)?\\{");
+  private static final Pattern PATIENT_ID_HEADER = Pattern.compile("(?i).*\\bpatient.?id\\b");
+
   private final Iterator<CsvRecord> records;
   private final CharMatcher separator;
   private final int titleLineCount;
@@ -108,6 +111,13 @@ public final class CsvSource implements RowSource {
     }
     if (text.indexOf(0) >= 0) {
       return "the file is not text in the configured charset; for UTF-16, set charset";
+    }
+    if (JSON_START.matcher(text).lookingAt()) {
+      return "the file is JSON, which a site does not read; export CSV or Parquet";
+    }
+    if (PATIENT_ID_HEADER.matcher(text).lookingAt()) {
+      return "the header has patient_id but no record_id, which identifies one encounter and not a"
+          + " patient; a withdrawal needs it too. If another column has it, map that in column_names";
     }
     return ("none of the first %d lines is a header with the column record_id, separated by commas,"
             + " semicolons, tabs or bars; if the column has another name, map it in column_names")

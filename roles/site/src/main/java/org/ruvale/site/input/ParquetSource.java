@@ -32,7 +32,7 @@ final class ParquetSource implements RowSource {
    * rows from fastparquet need over 1 GB. Usual files need far less. A site parses 4 uploads at
    * once.
    */
-  private static final long MEMORY_LIMIT_BYTES =
+  static final long MEMORY_LIMIT_BYTES =
       Math.max(
           1L << 30,
           ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()

@@ -331,6 +331,66 @@ class FileFormatsTest {
   }
 
   @Test
+  void birthYearGivesAnAgeWithoutAFullBirthDate() throws Exception {
+    String header = "record_id,birth_date,birth_year,start_date\n";
+    site.ingestText(
+        header
+            + """
+            r1,,1950.0,2025-01-02
+            r2,1950-12,1950,2025-01-02
+            r3,1950-12-24,1950,2025-01-02
+            r4,1970-01-01,1970,2025-01-02
+            r5,,9999,2025-01-02
+            r6,1960-12,1950,2025-01-02
+            """);
+    assertThat(site.readValues("age")).containsExactly(75L, 75L, 74L, NULL, NULL, NULL);
+
+    assertThat(site.ingestText(header + "r1,,1950,2025-01-02").changes().unchanged()).isOne();
+    assertThat(site.ingestText(header + "r1,,1951,2025-01-02").changes().corrected()).isOne();
+    assertThat(listErrors(header + "r1,,50,").getFirst().cause()).contains("four digits");
+  }
+
+  @Test
+  void notesAFileWhoseBirthDatesAreOnlyYears() throws Exception {
+    assertThat(
+            site.ingestText("record_id,birth_date,start_date\nr1,1950,2025-01-02")
+                .quality()
+                .notes())
+        .anyMatch(note -> note.contains("no row has an age") && note.contains("birth_year"));
+  }
+
+  @Test
+  void explainsAFileWithoutRecordIds() throws Exception {
+    assertThat(listErrors("{\"resourceType\":\"Patient\"}\n").getFirst().cause())
+        .contains("is JSON");
+    assertThat(listErrors("patient_id,deleted\n7,true\n").getFirst().cause())
+        .contains("not a patient");
+  }
+
+  /** A row group has more invalid cells than one pass lists. */
+  @Test
+  void acceptsTheValidRowsAndAccountsForTheOthers() throws Exception {
+    var csv = new StringBuilder("record_id,bmi,cost\n");
+    for (int row = 0; row < 9000; row++) {
+      csv.append("r" + row + List.of(",25,1\n", ",82,-1\n", ",25\n").get(row % 3));
+    }
+    site.rejectedRows = new RejectedRows();
+
+    assertThat(site.ingestText(csv.toString()).changes().added()).isEqualTo(3000);
+
+    assertThat(site.readValues("bmi")).containsOnly(250L);
+    assertThat(site.rejectedRows.listRows()).hasSize(6000);
+    assertThat(site.rejectedRows.listRows().getFirst())
+        .returns(3L, RejectedRows.RejectedRow::line)
+        .returns(List.of("r1", "82", "-1"), RejectedRows.RejectedRow::cells)
+        .returns(
+            List.of("bmi", "cost"), row -> row.errors().stream().map(InputError::column).toList());
+    site.rejectedRows = new RejectedRows();
+    assertThat(listErrors("record_id,bmi\nr1,82").getFirst().cause())
+        .contains("every row is invalid");
+  }
+
+  @Test
   void keepsFewDefectiveBirthDates() throws Exception {
     String csv =
         "record_id,birth_date\n" + "r,01/02/1980\n".repeat(10) + "r,1980-01-03\n".repeat(50);

@@ -46,6 +46,7 @@ public final class TestSite {
   final BatchLog log;
   final RecordIndex index;
   final StoredRowIndexer indexer;
+  RejectedRows rejectedRows;
   boolean recordsLiveRowDigests = true;
   List<Long> deferredSequences = List.of();
   private final SiteSecrets secrets;
@@ -100,7 +101,7 @@ public final class TestSite {
 
   BatchSummary ingestStream(InputStream body, InputFormat format)
       throws IOException, InterruptedException {
-    try (UploadReader.Upload upload = reader.readUpload(body, format)) {
+    try (UploadReader.Upload upload = reader.readUpload(body, format, rejectedRows)) {
       recordLimit.checkRows(upload.batch().rows(), log.getRowCount());
       paddedIds.checkRows(upload.batch().rows(), log.getRowCount());
       ChangeSet changes = findChanges(upload.batch());

@@ -77,21 +77,27 @@ final class IngestedRows {
     WITH parsed AS (
       SELECT %d::BIGINT + row_number() OVER () - 1 AS row_key, %s AS record_id,
              coalesce(lower(%s) = 'true', false) AS deleted,
-             try_cast(regexp_extract(%s, '^\\d{4}-\\d\\d-\\d\\d$') AS DATE) AS birth_date, %s
+             try_cast(regexp_extract(%s, '^\\d{4}-\\d\\d-\\d\\d$') AS DATE) AS birth_date,
+             %s AS years_since_birth_year, %s
       FROM %s)
-    SELECT * EXCLUDE (years), %s AS c_site,
+    SELECT * EXCLUDE (years, years_since_birth_year), %s AS c_site,
            regexp_extract(c_diagnoses, '^\\|[^|]+\\|') AS c_principal_diagnosis,
            (CASE WHEN birth_date IN ('1899-12-30', '1899-12-31', '1970-01-01', '2000-01-01') THEN NULL
                  WHEN year(birth_date) < 1915
                    AND strftime(birth_date, '%%m%%d') IN ('0101', strftime(birth_date, '%%y%%y')) THEN NULL
                  WHEN years BETWEEN 0 AND 115 THEN least(years, 90) END)::BIGINT AS c_age
-    FROM (SELECT *, %s AS years FROM parsed)
+    FROM (SELECT *, coalesce(%s, years_since_birth_year) AS years FROM parsed)
     """
         .formatted(
             firstRowKey,
             formatCell("record_id", header),
             formatCell("deleted", header),
             formatCell("birth_date", header),
+            "CASE WHEN coalesce(contains(%s, %2$s), true) THEN year(try_cast(%3$s AS DATE)) - try_cast(%2$s AS INTEGER) END"
+                .formatted(
+                    formatCell("birth_date", header),
+                    formatCell("birth_year", header),
+                    formatCell("start_date", header)),
             String.join(", ", columns),
             source,
             quoteText(site),
