@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import org.ruvale.accounting.QueryCost;
 import org.ruvale.dummy.DummyData;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.Pricing;
@@ -42,9 +43,11 @@ final class DummyDataQueries {
   private final Cache<Run, byte[]> results =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(8).softValues().build();
 
-  private record Run(String canonicalText, QuerySettings settings, long personCount) {}
+  private record Run(
+      String canonicalText, QueryCost cost, QuerySettings settings, long personCount) {}
 
-  void answerQuery(Context http, String text, QuerySettings network, Pricing pricing) throws IOException {
+  void answerQuery(Context http, String text, QuerySettings network, Pricing pricing)
+      throws IOException {
     Requests.checkParameters(http, List.of("dummy_data", "people", "timeout", "format"));
     ResultFormat format = ResultFormat.readFrom(http);
     var settings =
@@ -63,7 +66,7 @@ final class DummyDataQueries {
     Duration timeout =
         Duration.ofSeconds(
             Requests.readNumber(http, "timeout", TIMEOUT.toSeconds(), TIMEOUT.toSeconds()));
-    var run = new Run(query.canonicalText(), settings, personCount);
+    var run = new Run(query.canonicalText(), query.cost(), settings, personCount);
     byte[] result = results.getIfPresent(run);
     if (result == null) {
       result = Documents.toBytes(runQuery(query, settings, personCount, timeout));
