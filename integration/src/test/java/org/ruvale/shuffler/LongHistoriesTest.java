@@ -56,7 +56,8 @@ class LongHistoriesTest {
           if (random.nextDouble() < withdrawalShare) {
             sites.appendRow(recordId, null);
           } else {
-            appendVisit(recordId, Math.min(random.nextInt(8), random.nextInt(8)));
+            int firstDraw = random.nextInt(8);
+            appendVisit(recordId, Math.min(firstDraw, random.nextInt(8)));
           }
         }
         linkage.publishDraft(linkage.linkNewRows());
