@@ -35,7 +35,7 @@ So wrong outputs fell from 503 to 10. The miss in the second row was not examine
 In 8 trials with two evaluations, and 9 with one, the parties stalled. Those 8 had changed an opened value after its comparison; a real attempt then ends at its deadline, without a number.
 The permutation, Newton steps and standby columns were not part of these trials.
 
-**Still open:** a fault with the same effect on both evaluations (`RedundantCircuitTest.anEqualFaultInBothEvaluationsIsDetected`, expected to fail), and the others in [the manual](../../../docs/design/secure-computation.md#corrupt-shares).
+A fault with the same effect on both evaluations stayed open. [Other checks](../../decisions/fault-checks.md) have since replaced the second evaluation.
 
 ## Tests
 
