@@ -33,15 +33,33 @@ program is therefore checked after each run.
 picks one argument of one method, at one party, and runs one of seven queries, one of them a Newton step, on one of six routes. A transient fault never
 hits a replay, which would flatter the checks. The same test ran against release 0.3.0. Each cell has 1,260 trials.
 
-| fault | two evaluations: wrong, detected | checks: wrong, detected |
-|---|---|---|
-| one bit in one call | 0, 320 | 0, 576 |
-| a random word in one call, and in 1% of the others | 2, 688 | 0, 840 |
-| the first word of every call, by an error that depends on its value | 7, 764 | 2, 859 |
-| the same bit of every call | 14, 658 | 8, 855 |
+| fault | two evaluations: wrong, detected | first self-tests | final checks |
+|---|---|---|---|
+| one bit in one call | 0, 320 | 0, 576 | ONEBIT |
+| a random word in one call, and in 1% of the others | 2, 688 | 0, 840 | RANDOMW |
+| the first word of every call, by an error that depends on its value | 7, 764 | 2, 859 | 1, 900 |
+| the same bit of every call | 14, 658 | 8, 855 | 1, 868 |
 
 The other trials gave the right output, except for 6 with two evaluations in which the parties stalled. The permutation was not part of the trials.
-Standby columns use only the circuits' checks.
+Standby columns use only the circuits' checks. The last column also has a second bucket, with packed lanes. The checks have more methods than release 0.3.0, and detect faults that would have had no effect.
 
 The first self-tests were too weak. Their ring had 12 bits, so a fault in a higher bit of an element had no effect, and their chains of adders had an even
 number of rows, so an equal error in each cancelled.
+The two remaining misses repeat in the replay and have no effect at the self-tests' sizes (`PackedValues.gatherValues`, `CarryLevels.addTile`). They are the known issue.
+
+## Cost
+
+The checks send under 0.01 MB and take 8 rounds. The aim for their processor time was 5% of a whole query's, and it is missed. On the same 100 queries, one run each on a machine with a load of 50 to 100,
+the circuits took 1.64 core-s unchecked, 3.22 with two evaluations, and 2.26 with the checks. The circuits are about a fifth of a query's time, so the checks are about 8% of it, by calculation.
+
+| check | share of the circuits' profile |
+|---|---|
+| the shuffle's replay and digests | 14% |
+| the tally's replay and digests | 7% |
+| digests of gates | 5%, without those inside the product's loop |
+| the extraction's digests, which also bring its rows into the cache | 5% |
+| self-tests | 3%; 5% before a batch ran only those of its own protocols |
+| other replays | 1% |
+
+The shuffle's replay is what stands in the way. The XOR of all lanes is invariant under its permutations and costs almost nothing, but has only as many bits as a lane. A table of three rows would
+miss one random word in eight, and a parity row one in two, so both are weaker than the second evaluation was. That check could serve tables of 32 rows or more, beside the replay for the others.

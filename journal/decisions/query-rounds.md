@@ -14,6 +14,11 @@ deepest counts. That was usually a bucket of 48 slots, with 65 rounds of first-m
 | one evaluation, with [the checks](fault-checks.md) | 95.1 / 225 | 40.7 / 227 | 409 / 201 |
 | parity descent | 94.4 / 201 | 40.6 / 198 | 407 / 193 |
 | a price for rounds, and shallow circuits | 99.2 / 178 | 43.1 / 171 | 414 / 186 |
+| the release's exact division (its stage alone) | -0.06 / -4 | -0.03 / -4 | -0.5 / -7 |
+| tournaments of a higher radix, and 85 free rounds; with the division | 101.3 / 164 | 44.5 / 153 | 417 / 171 |
+| noise beside the batches (its stage alone, with its check) | 0 / -9 | 0 / -8 | 0 / -8 |
+
+On 100 other queries, all of these together took a query from 91.1 MB and 220 rounds to 97.8 MB and 152, and the heaviest 5% from 367 MB and 227 rounds to 380 MB and 175. Two evaluations had taken 182 MB and 431 rounds.
 
 ## Parity descent
 
@@ -51,7 +56,17 @@ Instead each chunk pays for its rounds above a free number.
 | 70 | 80 | 103.6 / 171 | 420 / 188 |
 | 100 | 60 | 99.2 / 178 | 414 / 186 |
 
-The first two rows assumed 1.9 times the bytes. A free number below 100 buys little, because the bucket of 1,024 slots needs about 100 rounds in any case.
+The first two rows assumed 1.9 times the bytes. A free number below 100 bought little, because the bucket of 1,024 slots needed 104 rounds in any case: 9 for each level of its tournament.
+Its upper levels have few rows, so they now compare all pairs of 4, 8 and 16 rows. That bucket takes 72 rounds, for about 7% more gates, and 85 rounds are free.
+
+## The release
+
+A histogram's counts are multiples of a power of two, and the shift converted them to bits and back, in 10 rounds. `ExactDivision` takes 2. Keeping the factor until the release's own conversion would take none,
+but would cost every statistic that many of its 64 bits.
+
+## What is left
+
+The checks' 8 rounds are not overlapped: each verification precedes an opening or the end of a batch. The record circuits' 84 rounds are mostly those of heavy chunks, for which the planner prefers fewer bytes.
 
 ## Extraction
 
