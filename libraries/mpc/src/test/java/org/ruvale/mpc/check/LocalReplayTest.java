@@ -55,7 +55,8 @@ class LocalReplayTest {
     for (int index = 0; index < sums.length; index++) {
       long[] corrupt = sums.clone();
       corrupt[index] ^= Long.MIN_VALUE;
-      assertThatThrownBy(() -> SumChecksum.removeChecksum(corrupt)).isInstanceOf(CorruptShareException.class);
+      assertThatThrownBy(() -> SumChecksum.removeChecksum(corrupt))
+          .isInstanceOf(CorruptShareException.class);
     }
   }
 
@@ -68,7 +69,8 @@ class LocalReplayTest {
           nested -> {
             long[] words = new long[WORD_COUNT];
             nested.getPrg(Peer.PREVIOUS).fill(words, 0, WORD_COUNT);
-            words[WORD_COUNT - 1] ^= party.getIndex() == 1 && isFaultyRun.test(runCount.getAndIncrement()) ? 1 : 0;
+            words[WORD_COUNT - 1] ^=
+                party.getIndex() == 1 && isFaultyRun.test(runCount.getAndIncrement()) ? 1 : 0;
             nested.send(Peer.NEXT, words, WORD_COUNT);
             nested.flush();
             nested.receive(Peer.PREVIOUS, words, WORD_COUNT);

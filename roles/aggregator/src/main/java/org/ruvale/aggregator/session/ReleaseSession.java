@@ -39,6 +39,8 @@ record ReleaseSession(
     var _ =
         new Handshake(query.extendDigest(release, new byte[0]), channel)
             .exchangeHellos(AggregatorHello.getDefaultInstance(), Map.of());
+    Optional<CompletableFuture<long[]>> noise =
+        isFirstTriple ? Optional.of(startNoise(query)) : Optional.empty();
     List<LeaseResult> results = channel.awaitResult(TaskFutures.collectResults(leaseResults));
     session.timer().restartTrace();
 
@@ -61,7 +63,10 @@ record ReleaseSession(
 
     BatchRunner runner = session.createRunner(query, release.getPartsCount());
     Optional<SharedPlane> output =
-        isFirstTriple ? Optional.of(releaseSums(query, runner, sums)) : Optional.empty();
+        noise
+            .map(channel::awaitResult)
+            .map(shares ->
+                runner.runLane(party -> query.circuit().release(party, sums.getSums(), shares)));
     if (query.hasFits()) {
       output = appendFits(runner, results, sumLinks, output, sums);
     }
@@ -69,11 +74,13 @@ record ReleaseSession(
     output.ifPresent(this::sendOutput);
   }
 
-  /** Applies the noise and the thresholds. */
-  private SharedPlane releaseSums(LoadedQuery query, BatchRunner runner, PartialSums sums) {
+  /** Samples the noise while the leases run. That opens nothing, so it may precede the debit. */
+  private CompletableFuture<long[]> startNoise(LoadedQuery query) {
     byte[] contentDigest = query.epoch().getContentDigest().toByteArray();
-    return runner.runLane(party ->
-        query.circuit().release(party, sums.getSums(), session.worker().noiseKey(), contentDigest));
+    return session
+        .createRunner(query, release.getPartsCount())
+        .startLane(party ->
+            query.circuit().sampleReleaseNoise(party, session.worker().noiseKey(), contentDigest));
   }
 
   private Optional<SharedPlane> appendFits(
