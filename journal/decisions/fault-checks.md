@@ -33,19 +33,20 @@ program is therefore checked after each run.
 picks one argument of one method, at one party, and runs one of seven queries, one of them a Newton step, on one of six routes. A transient fault never
 hits a replay, which would flatter the checks. The same test ran against release 0.3.0. Each cell has 1,260 trials.
 
-| fault | two evaluations: wrong, detected | first self-tests | final checks |
+| fault | two evaluations: wrong, detected | first self-tests | stronger self-tests |
 |---|---|---|---|
-| one bit in one call | 0, 320 | 0, 576 | ONEBIT |
-| a random word in one call, and in 1% of the others | 2, 688 | 0, 840 | RANDOMW |
+| one bit in one call | 0, 320 | 0, 576 | 1, 586 |
+| a random word in one call, and in 1% of the others | 2, 688 | 0, 840 | 0, 901 |
 | the first word of every call, by an error that depends on its value | 7, 764 | 2, 859 | 1, 900 |
 | the same bit of every call | 14, 658 | 8, 855 | 1, 868 |
 
-The other trials gave the right output, except for 6 with two evaluations in which the parties stalled. The permutation was not part of the trials.
+The other trials gave the right output, except for 6 with two evaluations and 11 in the last column, in which the parties stalled. The permutation was not part of the trials.
 Standby columns use only the circuits' checks. The last column also has a second bucket, with packed lanes. The checks have more methods than release 0.3.0, and detect faults that would have had no effect.
 
 The first self-tests were too weak. Their ring had 12 bits, so a fault in a higher bit of an element had no effect, and their chains of adders had an even
 number of rows, so an equal error in each cancelled.
-The two remaining misses repeat in the replay and have no effect at the self-tests' sizes (`PackedValues.gatherValues`, `CarryLevels.addTile`). They are the known issue.
+The miss of one bit changed a ring width in the dealer's compiled tally, which the replay then read too. The parties now compare a hash of the tally's parameters, and the first 182 trials, which had included it, then gave no wrong output; the whole series was not run again.
+The two other misses repeat in the replay and have no effect at the self-tests' sizes (`PackedValues.gatherValues`, `CarryLevels.addTile`). They are the known issue.
 
 ## Cost
 

@@ -1,8 +1,10 @@
 package org.ruvale.circuit.tally;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.ruvale.circuit.tally.SumBuilder.Contribution;
@@ -14,6 +16,7 @@ import org.ruvale.mpc.circuit.Execution;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.party.Party;
+import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.selftest.SelfTest;
 import org.ruvale.mpc.sum.LaneSums;
@@ -85,6 +88,10 @@ final class TallyCircuit {
         LocalReplay.computeSums(
             party, nested -> sumPlanes(nested, dealer, planes, wordCount, pool, totalCount)));
     planes.forEach(plane -> party.getSyndrome().addPlane(plane, 0, wordCount));
+    int parameterHash = computeParameterHash();
+    for (Peer peer : Peer.values()) {
+      party.getSyndrome().addCommonDigest(peer, parameterHash);
+    }
     execution.releaseOutputs();
   }
 
@@ -96,6 +103,20 @@ final class TallyCircuit {
     return Set.of(
         SelfTest.COUNTS,
         sumProtocol instanceof SortedSums ? SelfTest.SORTED_SUMS : SelfTest.PRODUCT_SUMS);
+  }
+
+  /** A replay would read the same corrupt parameter again, so the parties compare them. */
+  private int computeParameterHash() {
+    int hash = 31 * sumProtocol.computeParameterHash() + contributions.hashCode();
+    for (Counts count : counts) {
+      hash =
+          Objects.hash(
+              hash,
+              count.set().computeHash(),
+              Arrays.hashCode(count.masks()),
+              Arrays.hashCode(count.totals()));
+    }
+    return hash;
   }
 
   private long[] sumPlanes(

@@ -13,6 +13,9 @@ public sealed interface LaneSums permits ProductSums, SortedSums {
   /** Returns about how many bits of memory one lane needs, with the messages in flight. */
   long estimateMemoryBitsPerLane();
 
+  /** Returns a hash of the public parameters, which is equal on the three parties. */
+  int computeParameterHash();
+
   /**
    * Returns an additive share of each sum.
    *

@@ -32,12 +32,15 @@ public final class ParitySet {
   /** Beyond this fraction of the members, sending the rest costs less than computing it. */
   private static final double MAX_FRACTION_TO_EXTEND = 0.9;
 
+  /** The result of {@link #getExtension}, and its hash at its creation. */
+  private record Extension(int[] pairs, int hash) {}
+
   /** Ordered by their number of planes, and then by value. */
   private final int[] masks;
 
   private final int[] memberCountsByDegree = new int[Integer.SIZE + 1];
   private final Map<Integer, Integer> indexByMask = new HashMap<>();
-  private final Map<List<Integer>, int[]> extensions = new ConcurrentHashMap<>();
+  private final Map<List<Integer>, Extension> extensions = new ConcurrentHashMap<>();
 
   /** Creates the set of the distinct non-zero {@code masks}. */
   public ParitySet(int... masks) {
@@ -74,6 +77,17 @@ public final class ParitySet {
     return requireNonNull(indexByMask.get(mask), "mask is not a member");
   }
 
+  /**
+   * Returns a hash that is equal on the three parties, unless one's copy of this set is corrupt.
+   */
+  public int computeHash() {
+    int hash = 31 * Arrays.hashCode(masks) + Arrays.hashCode(memberCountsByDegree);
+    for (Extension extension : extensions.values()) {
+      hash += Arrays.hashCode(extension.pairs()) - extension.hash();
+    }
+    return hash;
+  }
+
   /** Returns the length of a prefix that has all members of at most {@code degree} planes. */
   int countMembers(int degree) {
     return memberCountsByDegree[degree];
@@ -86,16 +100,19 @@ public final class ParitySet {
    * complement of its source, and overwrites the target.
    */
   int[] getExtension(int degree, int newDegree) {
-    return extensions.computeIfAbsent(
-        List.of(countMembers(degree), countMembers(newDegree)),
-        counts -> {
-          IntStream.Builder pairs = IntStream.builder();
-          if (counts.getFirst() < counts.getLast()) {
-            appendTransform(pairs, counts.getFirst(), counts.getFirst());
-            appendTransform(pairs, counts.getFirst(), counts.getLast());
-          }
-          return pairs.build().toArray();
-        });
+    return extensions
+        .computeIfAbsent(
+            List.of(countMembers(degree), countMembers(newDegree)),
+            counts -> {
+              IntStream.Builder pairs = IntStream.builder();
+              if (counts.getFirst() < counts.getLast()) {
+                appendTransform(pairs, counts.getFirst(), counts.getFirst());
+                appendTransform(pairs, counts.getFirst(), counts.getLast());
+              }
+              int[] array = pairs.build().toArray();
+              return new Extension(array, Arrays.hashCode(array));
+            })
+        .pairs();
   }
 
   /**

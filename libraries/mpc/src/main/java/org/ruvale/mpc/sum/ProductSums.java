@@ -76,6 +76,12 @@ public final class ProductSums implements LaneSums {
   }
 
   @Override
+  public int computeParameterHash() {
+    return Arrays.deepHashCode(
+        new Object[] {columnWidths, columnRingWidths, pairs, pairRingWidths});
+  }
+
+  @Override
   public long[] evaluate(
       Party party, int dealer, List<SharedPlane> planes, int wordCount, PlanePool pool) {
     if (pairs.length == 0 || wordCount == 0) {

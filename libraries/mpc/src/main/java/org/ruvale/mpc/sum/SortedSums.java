@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.party.BitMatrix;
 import org.ruvale.mpc.party.Party;
@@ -44,6 +45,11 @@ public record SortedSums(int keyWidth, int keyCount, List<Integer> columnWidths)
   @Override
   public long estimateMemoryBitsPerLane() {
     return SORT_MEMORY_BITS + MEMORY_BITS_PER_COLUMN * columnWidths.size();
+  }
+
+  @Override
+  public int computeParameterHash() {
+    return Objects.hash(keyWidth, keyCount, columnWidths);
   }
 
   @Override
