@@ -18,6 +18,9 @@ A restore merges journaled copies of a project by taking maxima, and replays los
 Two cases of a restore needed a rule. A debit of rho can be recovered without its project's copy: a project with any rho then admits no cost in epsilon, and can be
 converted again. And a conversion can meet debits that it did not know of, in either order: if spent epsilon exceeds the total, the remaining rho is forfeited.
 
+The first version accepted any delta below 1. Under a cap of epsilon 10, a delta of 0.99 then gave a rho of 7.75, five times the default's. So a project
+in zCDP has a delta of at most 1e-3, the largest that a raise reaches by itself.
+
 ## A query's delta
 
 `epsilon: E` costs the rho at which the query alone has E and the network's delta. Half of that delta converts rho, and the thresholds spend the other half. Debiting all of

@@ -18,6 +18,9 @@ import org.ruvale.wire.ControlSetBudget;
  * epsilon and delta. A later raise is converted too, together with all that was converted before.
  */
 record BudgetCommands(Transaction transaction, ControlLogEntry entry, long logIndex) {
+  /** A larger delta converts to a larger rho, so the cap on epsilon needs a limit on delta too. */
+  private static final BigDecimal MAX_CONVERTIBLE_DELTA = new BigDecimal("1e-3");
+
   ControlProject createProject(ControlSetBudget request) {
     Projects projects = new Projects(transaction);
     projects.createProject(request.getProject(), entry.getTimeMillis());
@@ -61,6 +64,11 @@ record BudgetCommands(Transaction transaction, ControlLogEntry entry, long logIn
   /** After the first conversion, only {@code addedDelta} is halved: the rest is for thresholds. */
   private ControlProject convertBudget(ControlProject project, BigDecimal addedDelta) {
     Budget total = Budget.fromMessage(project.getTotal());
+    Checks.checkRequest(
+        total.delta().compareTo(MAX_CONVERTIBLE_DELTA) <= 0,
+        "The total delta is %s; accounting in zCDP allows at most %s",
+        total.delta(),
+        MAX_CONVERTIBLE_DELTA);
     Budget remaining = total.subtract(Budget.fromMessage(project.getSpent()));
     if (!project.hasConverted()) {
       Projects.checkNoReservation(project);

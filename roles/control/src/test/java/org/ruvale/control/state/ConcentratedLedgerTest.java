@@ -133,6 +133,27 @@ class ConcentratedLedgerTest {
   }
 
   @Test
+  void largeDeltaBuysNoRhoByCreationRaiseOrConversion() {
+    ControlSetBudget.Builder large = setBudget("p", "10");
+    large.getTotalBuilder().setDelta("0.0011");
+    ControlSetBudget other = large.clone().setProject("other").build();
+    assertRefused(
+        ErrorCode.INVALID_REQUEST,
+        () ->
+            driver.executeRequest(
+                createRequest().setCreateProject(other.toBuilder().setUsesRho(true))));
+
+    createProject("other", "10", true);
+    assertRefused(
+        ErrorCode.INVALID_REQUEST,
+        () -> driver.executeRequest(createRequest().setRaiseBudget(other)));
+
+    createProject("p", "10", false);
+    driver.executeRequest(createRequest().setRaiseBudget(large));
+    assertRefused(ErrorCode.INVALID_REQUEST, this::convertProject);
+  }
+
+  @Test
   void oneGrantMayEqualTheCap() {
     driver.periodEpsilonCap = "10";
 
