@@ -28,13 +28,15 @@ so that prefix can hold all or none. `TaskDivision` therefore takes only the cou
 The first wound-wait only freed the memory. With 100 queries whose priorities were the reverse of their ages, it never finished: the two first in the queue
 yielded to each other. The oldest waiter now moves to the front.
 
+The last division before a refusal for memory ignores the homes, and deals the tasks in turn. The chunks of long histories are large and adjacent, and two homes can give one triple several of them.
+
 Repeated queries remain for one purpose, warming a restarted triple. A cold lease loses to its hedge and is revoked before it has cached anything,
 so real tasks alone would never warm it.
 
 ## In virtual time
 
 `ClusterSimulation` runs the product's queue and schedules. It has 13 chunks for each triple with log-normal sizes (sigma 0.6), true costs that differ from the prices
-(sigma 0.5), 0.7 s of fetch and rounds, and a capacity of 1 query/s. It has no caches and no CPU. "Static" is an even division without hedges or exclusion.
+(sigma 0.5), 0.7 s of fetch and rounds, and a capacity of 1 query/s. It has no caches and no CPU. "Static" is an even division among the homes, without hedges or exclusion.
 The figures are medians of seeds 11 to 15, static → tasks.
 
 | triples | throughput at ten times the capacity, speeds 0.41 to 1.5, against their sum | the same, equal speeds | p99 at 0.5 queries/s | with one triple lost and one at a quarter, two thirds of the time | other projects' p99 beside a sweep |
@@ -63,6 +65,12 @@ The lease's worker copies one range for each site and staging index, and compare
 What still grows with the network: an owner transposes and counts each of its chunks once for each lease, if that lease needs 512 of the chunk's rows.
 That is linear in the number of triples up to about 128. The row counters are cached by the set of slices, so leases mostly miss that cache.
 
+## On real processes
+
+One run on a busy machine, with 4 triples, `gateway.shard_count=4`, 60,000 persons at 4 sites and `batch_slot_count` 4,096. The standard load ran at 1 query/s during ingest.
+None of the 72 checked answers was wrong, and no query was refused. The slowest of 21 queries took 1.2 s with a worker killed, and 2.3 s with one paused.
+That shows that the parts work together, and nothing about speed.
+
 ## Not done
 
 In the order of their expected effect. Nothing has run on separate machines.
@@ -71,7 +79,7 @@ In the order of their expected effect. Nothing has run on separate machines.
    how far the rates drift when rounds dominate. If varying leases cost too much, round the quotas in `TaskDivision`.
 2. **Standby shares.** Every lease still evaluates all rows of a replaced site, and every worker stores them. Evaluate them in the row owner's triple, and forward the result like a site's.
 3. **Owners of row ranges.** An owner has whole sites, so the largest site bounds the fetch. `ColumnRange` needs an end, and `SliceRows` a range of chunks.
-4. **Warm a new epoch or a merged segment** at both homes. The even division of a warm-up fills only the half of a triple's home tasks that it gets.
+4. **Warm a new epoch or a merged segment** at both homes. A warm-up fills only those of a triple's home tasks that it gets.
 5. **Task costs.** All tasks count as equal, which leaves a query's busiest triple about 1.4 times the mean at 20 triples. Workers could report each task's size in coarse steps, which is a decision on what gateways may learn.
 6. **One queue.** The leader of a triple still orders memory and batches itself (`FairQueue`, `Scheduler`), in bytes, because several gateways share it. The party links have no priorities of their own.
 7. **A Newton fit** is not hedged during its steps, and repeats them all after a fault.

@@ -27,6 +27,17 @@ public final class QuerySchedule {
   /** A slower triple would delay every lease with the rows that it forwards. */
   private static final double MIN_OWNER_RELATIVE_RATE = 1 / 8.0;
 
+  /** How the tasks are divided. */
+  public enum Policy {
+    EARLIEST_FINISH,
+    /** For a warm-up: a hedge would take a cold triple's tasks away before it has cached them. */
+    EARLIEST_FINISH_WITHOUT_HEDGES,
+    /**
+     * In turn, whatever the homes and the loads. That needs the least memory on the fullest worker.
+     */
+    ROUND_ROBIN
+  }
+
   private enum State {
     FETCHING,
     /** It needs no site any more, and continues after the debit. */
@@ -69,7 +80,7 @@ public final class QuerySchedule {
 
   private final TripleLoads loads;
   private final double taskCost;
-  private final boolean isEven;
+  private final Policy policy;
   private final List<Node> nodes = new ArrayList<>();
   private final List<Node> roots = new ArrayList<>();
   private final List<Finish> finishes = new ArrayList<>();
@@ -77,15 +88,9 @@ public final class QuerySchedule {
   private boolean isDebited;
   private double debitedAtSeconds = Double.NEGATIVE_INFINITY;
 
-  /**
-   * Creates a schedule without leases.
-   *
-   * @param isEven whether to divide the tasks evenly whatever the loads, and to hedge none. That
-   *     needs the least memory on the fullest worker.
-   */
-  public QuerySchedule(TripleLoads loads, double queryCost, boolean isEven) {
+  public QuerySchedule(TripleLoads loads, double queryCost, Policy policy) {
     this.loads = loads;
-    this.isEven = isEven;
+    this.policy = policy;
     taskCost = queryCost / TaskPlacement.TASK_COUNT;
   }
 
@@ -210,7 +215,7 @@ public final class QuerySchedule {
           .ifPresent(choice -> addLeases(choice, node.children, false, nowSeconds));
     } else if (node.state == State.ENDED) {
       node.children.forEach(child -> repeatTasks(child, listGroups, nowSeconds));
-    } else if (node.children.isEmpty() && !isEven) {
+    } else if (node.children.isEmpty() && policy == Policy.EARLIEST_FINISH) {
       hedgeIfLate(node, listGroups, nowSeconds);
     }
   }
@@ -254,7 +259,12 @@ public final class QuerySchedule {
     Collections.rotate(rotatedGroups, loads.takeTurn());
     return rotatedGroups.stream()
         .min(comparingDouble(this::estimateBacklogSeconds))
-        .map(group -> new Choice(group, TaskDivision.divideTasks(tasks, group, this::getSpeed)));
+        .map(group ->
+            new Choice(
+                group,
+                policy == Policy.ROUND_ROBIN
+                    ? TaskDivision.dealTasks(tasks, group)
+                    : TaskDivision.divideTasks(tasks, group, this::getSpeed)));
   }
 
   private double estimateBacklogSeconds(TripleGroup group) {
@@ -265,10 +275,8 @@ public final class QuerySchedule {
   }
 
   private TaskDivision.Speed getSpeed(String triple) {
-    return isEven
-        ? new TaskDivision.Speed(0, 1)
-        : new TaskDivision.Speed(
-            loads.estimateBacklogSeconds(triple), taskCost / loads.getRate(triple));
+    return new TaskDivision.Speed(
+        loads.estimateBacklogSeconds(triple), taskCost / loads.getRate(triple));
   }
 
   private void addLeases(Choice choice, List<Node> siblings, boolean isHedge, double nowSeconds) {

@@ -2,8 +2,10 @@ package org.ruvale.scheduling;
 
 import static java.util.Comparator.comparingDouble;
 
+import com.google.common.collect.Iterators;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,16 @@ record TaskDivision(Map<String, BitSet> tasksByTriple, double finishSeconds) {
     double computeFinishSeconds(int count) {
       return speed.backlogSeconds() + count * speed.taskSeconds();
     }
+  }
+
+  /** Deals {@code tasks} to the usable triples in turn. A segment's largest chunks are adjacent. */
+  static TaskDivision dealTasks(BitSet tasks, TripleGroup group) {
+    Map<String, BitSet> tasksByTriple = new LinkedHashMap<>();
+    Iterator<String> triples = Iterators.cycle(group.usableTriples());
+    tasks.stream()
+        .forEach(
+            task -> tasksByTriple.computeIfAbsent(triples.next(), _ -> new BitSet()).set(task));
+    return new TaskDivision(tasksByTriple, Double.POSITIVE_INFINITY);
   }
 
   /** Divides {@code tasks} among the usable triples of {@code group}. */

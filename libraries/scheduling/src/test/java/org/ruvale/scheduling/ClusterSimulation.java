@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.ruvale.scheduling.QuerySchedule.Policy;
 
 /**
  * Runs the queue and the schedules of one gateway in virtual time.
@@ -70,9 +71,6 @@ final class ClusterSimulation extends Ticker {
   final List<Triple> triples = new ArrayList<>();
 
   Duration timeout = Duration.ofSeconds(60);
-
-  /** Static shards, for comparison. */
-  boolean isEven;
 
   /** Simulations with one seed get the same queries at the same times. */
   private final SplittableRandom workload;
@@ -135,7 +133,7 @@ final class ClusterSimulation extends Ticker {
       }
       for (Query query : openQueries) {
         if (query.schedule == null && query.slot.isDone()) {
-          query.schedule = new QuerySchedule(loads, query.price, isEven);
+          query.schedule = new QuerySchedule(loads, query.price, Policy.EARLIEST_FINISH);
           runningQueries.add(query);
         }
       }

@@ -6,13 +6,14 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.ruvale.scheduling.QuerySchedule.Policy;
 
 /** Three triples, of which the first two finish their leases 1 s after the debit. */
 class QueryScheduleTest {
   private final List<String> usable = new ArrayList<>(List.of("a", "b", "c"));
   private final TaskPlacement placement = new TaskPlacement(usable);
   private final TripleLoads loads = new TripleLoads(_ -> 0);
-  private final QuerySchedule schedule = new QuerySchedule(loads, 1, false);
+  private final QuerySchedule schedule = new QuerySchedule(loads, 1, Policy.EARLIEST_FINISH);
   private final List<Lease> first = grantLeases(0);
   private final Lease late = first.getLast();
 
@@ -50,9 +51,21 @@ class QueryScheduleTest {
 
   @Test
   void busyHomesHedgeNothing() {
-    var _ = new QuerySchedule(loads, 30, false).grantLeases(this::listGroups, 1);
+    var _ = new QuerySchedule(loads, 30, Policy.EARLIEST_FINISH).grantLeases(this::listGroups, 1);
 
     assertThat(grantLeases(2)).isEmpty();
+  }
+
+  @Test
+  void roundRobinGivesAnyThreeAdjacentTasksToThreeTriples() {
+    List<Lease> leases =
+        new QuerySchedule(loads, 1, Policy.ROUND_ROBIN).grantLeases(this::listGroups, 1);
+
+    for (int task = 0; task + 3 <= TaskPlacement.TASK_COUNT; task++) {
+      for (Lease lease : leases) {
+        assertThat(lease.tasks().get(task, task + 3).cardinality()).isEqualTo(1);
+      }
+    }
   }
 
   @Test

@@ -98,16 +98,6 @@ public final class Slice {
     return range.segment();
   }
 
-  /** Returns the number of sites up to the last that has a row of this slice. */
-  int countSites() {
-    return chunks.countSites();
-  }
-
-  /** Returns the number of a site's chunks up to the last that has a row of {@code slices}. */
-  static int countChunks(Collection<Slice> slices, int site) {
-    return slices.stream().mapToInt(slice -> slice.chunks.countChunks(site)).max().orElse(0);
-  }
-
   static List<StagingIndex> listStagingIndexes(Collection<Slice> slices) {
     return slices.stream().flatMap(slice -> slice.stagingIndexes.stream()).toList();
   }

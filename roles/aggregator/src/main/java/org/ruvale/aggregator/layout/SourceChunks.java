@@ -50,7 +50,7 @@ final class SourceChunks {
     return chunkIndex < countChunks(site) ? firstChunkBySite[site] + chunkIndex : -1;
   }
 
-  int countSites() {
+  private int countSites() {
     return firstChunkBySite.length - 1;
   }
 

@@ -205,8 +205,8 @@ public final class Scheduler {
 
   /**
    * Returns how many times {@code max_concurrent_batches} may be in flight. More batches fill the
-   * time in which others wait for the path, but on a full link they only lengthen every round.
-   * Shards share the links between their operators.
+   * time in which others wait for the path, but on a full link they only lengthen every round. The
+   * triples of a query share the links between their operators.
    */
   static double computeWindowFactor(LinkDelays delays, int shardCount, long heapBytes) {
     Duration idleDuration =

@@ -21,6 +21,7 @@ import org.ruvale.config.NodeDescriptor;
 import org.ruvale.node.NodeContext;
 import org.ruvale.scheduling.Lease;
 import org.ruvale.scheduling.QuerySchedule;
+import org.ruvale.scheduling.QuerySchedule.Policy;
 import org.ruvale.scheduling.TripleGroup;
 import org.ruvale.scheduling.TripleLoads;
 import org.ruvale.wire.AggregatorCommand;
@@ -45,10 +46,9 @@ final class Attempt {
    * How one attempt runs.
    *
    * @param triples disjoint; only these get leases
-   * @param isEven see {@link QuerySchedule}
    * @param timeoutCount the heartbeat timeouts after which a worker is replaced
    */
-  record Options(List<Triple> triples, boolean isEven, boolean background, int timeoutCount) {}
+  record Options(List<Triple> triples, Policy policy, boolean background, int timeoutCount) {}
 
   private final NodeContext context;
   private final WorkerMonitor monitor;
@@ -81,7 +81,7 @@ final class Attempt {
     this.onWorkerFailure = onWorkerFailure;
     age = Stopwatch.createStarted(context.ticker());
     triplesByName = Maps.uniqueIndex(options.triples(), Triple::getName);
-    schedule = new QuerySchedule(environment.loads(), query.getRelativePrice(), options.isEven());
+    schedule = new QuerySchedule(environment.loads(), query.getRelativePrice(), options.policy());
     calls =
         new WorkerCalls(
             context.channels(),

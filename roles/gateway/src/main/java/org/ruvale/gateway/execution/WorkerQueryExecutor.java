@@ -19,6 +19,7 @@ import org.ruvale.error.RefusedException;
 import org.ruvale.node.Backoff;
 import org.ruvale.node.NodeContext;
 import org.ruvale.scheduling.QueryQueue;
+import org.ruvale.scheduling.QuerySchedule.Policy;
 import org.ruvale.scheduling.TripleLoads;
 import org.ruvale.wire.AggregatorFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
@@ -160,7 +161,12 @@ public final class WorkerQueryExecutor implements QueryExecutor {
           sleepBeforeRetry(BACKOFF.firstDelay());
           continue;
         }
-        var options = new Attempt.Options(triples, isEven, entry.isBackground(), timeoutCount);
+        var options =
+            new Attempt.Options(
+                triples,
+                isEven ? Policy.ROUND_ROBIN : Policy.EARLIEST_FINISH,
+                entry.isBackground(),
+                timeoutCount);
         Attempt attempt =
             new Attempt(environment, request, startedAt, options, this::reportFailure);
         try {

@@ -9,6 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.ruvale.node.Loops;
+import org.ruvale.scheduling.QuerySchedule.Policy;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,8 +63,8 @@ final class WorkerWarmer implements AutoCloseable {
     if (query.isEmpty()) {
       return;
     }
-    // A hedge would take the cold triple's tasks away before it has cached them.
-    var options = new Attempt.Options(group, true, true, 1);
+
+    var options = new Attempt.Options(group, Policy.EARLIEST_FINISH_WITHOUT_HEDGES, true, 1);
     Instant now = environment.context().clock().instant();
     try {
       new Attempt(environment, query.get(), now, options, _ -> {}).run(() -> {}, () -> {});
