@@ -13,4 +13,7 @@ correcting a cost made its record the last of its day. In a field case the cohor
 **Decision.** A site sends the high 21 bits of the key that already sorts its batches. They travel in the unused bits of the
 row id, so no ledger entry grows and no circuit changes. Records of one batch keep their order. The order no longer depends on batches at all.
 
-**Cost.** One pair in 2 million has equal keys, and is ordered by row. A person of an earlier release is reordered once, when one of their records next changes.
+**Cost.** One pair in 2 million has equal keys, and is ordered by row. Rows of earlier releases have no key until a relink pulls them again.
+
+**A miss that a review found.** A relink left unchanged persons in their old slots, so the first correction after an upgrade would still have reordered them.
+A key rotation, which is a step of the upgrade, now writes every person again. That costs each rotation the layout phase of a first load.

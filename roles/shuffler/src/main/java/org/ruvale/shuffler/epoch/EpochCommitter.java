@@ -53,8 +53,10 @@ final class EpochCommitter {
     boolean isNewGeneration =
         generation.getPosition().getGeneration() != before.getPosition().getGeneration();
     LayoutManifest manifest =
-        editor.applyClusters(
-            draft.clusters(), draft.removedSerials(), draft.generation(), isNewGeneration);
+        isNewGeneration && generation.getKeyVersion() != before.getKeyVersion()
+            ? editor.rewriteLayout(draft.clusters(), draft.removedSerials(), draft.generation())
+            : editor.applyClusters(
+                draft.clusters(), draft.removedSerials(), draft.generation(), isNewGeneration);
     StoredRows.Summary rows = editor.summarizeStoredRows(manifest);
     checkLiveRows(rows, draft.generation(), plan);
     context.status().recordPhase("layout", startNanos);

@@ -124,6 +124,26 @@ public final class LayoutEditor implements AutoCloseable {
   public LayoutManifest applyClusters(
       ClusterSet clusters, int[] removedSerials, Generation generation, boolean isComplete)
       throws IOException, InterruptedException {
+    return editLayout(clusters, removedSerials, generation, isComplete, true);
+  }
+
+  /**
+   * Stores the layout of {@code clusters}, which have all live records, and writes every person
+   * again. That sorts the slots of persons from release 0.3.0 by their order keys. Ids stay.
+   */
+  public LayoutManifest rewriteLayout(
+      ClusterSet clusters, int[] removedSerials, Generation generation)
+      throws IOException, InterruptedException {
+    return editLayout(clusters, removedSerials, generation, true, false);
+  }
+
+  private LayoutManifest editLayout(
+      ClusterSet clusters,
+      int[] removedSerials,
+      Generation generation,
+      boolean isComplete,
+      boolean keepsUnchangedPersons)
+      throws IOException, InterruptedException {
     adoptBackgroundMerge();
     List<ShufflerLedgerFile> ledgerFiles = generation.state().getLedgerFilesList();
     PersonFinder finder = new PersonFinder(files.getPool(), ledgerFiles, listSegments());
@@ -146,7 +166,8 @@ public final class LayoutEditor implements AutoCloseable {
               generation.getUndisclosedWithdrawals().listSerials(generation.ledger())),
           (serials, persons) -> {
             Person person = persons.size() == 1 ? persons.getFirst() : null;
-            if (person != null
+            if (keepsUnchangedPersons
+                && person != null
                 && person.rowCount() == serials.length
                 && person.sharedRowCount() == serials.length) {
               unchangedPersons

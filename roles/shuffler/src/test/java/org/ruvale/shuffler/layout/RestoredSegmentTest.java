@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.ruvale.layout.KeyedRowIds;
 import org.ruvale.layout.LayoutReader;
 import org.ruvale.mix.TransportCipher;
 import org.ruvale.shuffler.files.ShufflerFiles;
@@ -39,22 +40,23 @@ class RestoredSegmentTest {
     files = TestFiles.openFiles(directory);
     LedgerTasks.registerHandlers(files);
     SegmentTasks.registerHandlers(files);
+    generation = createGeneration(LongStream.range(0, 2 * PERSON_COUNT).toArray());
+  }
+
+  private Generation createGeneration(long... rowIds) throws Exception {
     Generation empty = Generation.createEmpty(1, 1);
-    int rowCount = 2 * PERSON_COUNT;
+    int rowCount = rowIds.length;
     ByteString tokens =
         ByteString.copyFrom(new byte[rowCount * TransportCipher.RECORD_TOKEN_BYTES]);
     try (LedgerWriter writer = new LedgerWriter(files.getPool(), empty)) {
       writer.appendMix(
           ShufflerPreparedMix.newBuilder()
               .setRowCount(rowCount)
-              .setLedgerDigest(
-                  files.writeFile(
-                      LedgerFile.encodeSerials(tokens, LongStream.range(0, rowCount).toArray())))
+              .setLedgerDigest(files.writeFile(LedgerFile.encodeSerials(tokens, rowIds)))
               .build());
-      generation =
-          new Generation(
-              empty.state().toBuilder().addAllLedgerFiles(writer.finishLedger()).build(),
-              empty.ledger());
+      return new Generation(
+          empty.state().toBuilder().addAllLedgerFiles(writer.finishLedger()).build(),
+          empty.ledger());
     }
   }
 
@@ -78,6 +80,29 @@ class RestoredSegmentTest {
         if (random.nextBoolean()) {
           waitUntilMerged(editor);
         }
+      }
+    }
+  }
+
+  /** The second rewrite gives the digest of the first. */
+  @Test
+  void rewriteSortsUnchangedPersonsByTheirNewOrderKeysAndKeepsTheirIds() throws Exception {
+    ClusterSet clusters = new ClusterSet();
+    clusters.addCluster(new int[] {0, 1});
+    try (LayoutEditor editor = new LayoutEditor(files, POLICY, 7)) {
+      editor.applyClusters(clusters, new int[0], generation, true);
+      Generation keyed =
+          createGeneration(KeyedRowIds.addOrderKey(0, 9), KeyedRowIds.addOrderKey(1, 5));
+
+      for (int run = 0; run < 2; run++) {
+        LayoutManifest manifest = editor.rewriteLayout(clusters, new int[0], keyed);
+
+        List<String> persons = new ArrayList<>();
+        new LayoutReader(files)
+            .readLayout(ControlEpoch.newBuilder().setLayout(manifest.toByteString()).build())
+            .forEachPerson(
+                (personId, rowIds) -> persons.add(personId + ": " + Longs.asList(rowIds)));
+        assertThat(persons).containsExactly("7: [1, 0]");
       }
     }
   }
