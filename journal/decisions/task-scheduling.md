@@ -64,12 +64,13 @@ The lease's worker copies one range for each site and staging index, and compare
 
 What still grows with the network: an owner transposes and counts each of its chunks once for each lease, if that lease needs 512 of the chunk's rows.
 That is linear in the number of triples up to about 128. The row counters are cached by the set of slices, so leases mostly miss that cache.
+An owner's staging buffers, for one site and lease at a time, are outside `query_memory_percent`.
 
 ## On real processes
 
 One run on a busy machine, with 4 triples, `gateway.shard_count=4`, 60,000 persons at 4 sites and `batch_slot_count` 4,096. The standard load ran at 1 query/s during ingest.
 None of the 72 checked answers was wrong, and no query was refused. The slowest of 21 queries took 1.2 s with a worker killed, and 2.3 s with one paused.
-That shows that the parts work together, and nothing about speed.
+Whether a fault met a running query was not recorded. The run shows that the parts work together, and nothing about speed.
 
 ## Not done
 
@@ -82,5 +83,5 @@ In the order of their expected effect. Nothing has run on separate machines.
 4. **Warm a new epoch or a merged segment** at both homes. A warm-up fills only those of a triple's home tasks that it gets.
 5. **Task costs.** All tasks count as equal, which leaves a query's busiest triple about 1.4 times the mean at 20 triples. Workers could report each task's size in coarse steps, which is a decision on what gateways may learn.
 6. **One queue.** The leader of a triple still orders memory and batches itself (`FairQueue`, `Scheduler`), in bytes, because several gateways share it. The party links have no priorities of their own.
-7. **A Newton fit** is not hedged during its steps, and repeats them all after a fault.
+7. **A Newton fit** is not hedged during its steps, and repeats them all after a fault. It yields between batches after 768 MB, which no benchmark has measured.
 8. **Sessions in one process.** `LeaseSession` and `ReleaseSession` are tested only with real workers, through `ScriptedAttempt`.
