@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.IngestOptions;
 import org.ruvale.cluster.NetworkStatus;
@@ -196,6 +197,23 @@ class EpochScheduleTest {
       cluster.startNodes("linker-1", "linker-2", "linker-3");
     }
     assertThat(waitForEpoch("clinic", ingestUsualBatches())).isEqualTo(epoch + 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An epoch has all acknowledged batches, and an addition needs the linkers",
+      withExceptions = AssertionError.class)
+  void withdrawalBesideAnAcknowledgedAdditionIsPublishedWithoutAnyLinker() throws Exception {
+    killNodes("linker-1", "linker-2", "linker-3");
+    try {
+      ingestUsualBatches();
+      JsonNode batch = commitRows("hospital", createWithdrawals(400, 1));
+      waitUntilAcknowledged("hospital", batch);
+      Thread.sleep(INTERVAL.multipliedBy(3));
+      assertThat(fetchReceipt("hospital", batch).path("status").asString()).isEqualTo("published");
+    } finally {
+      cluster.startNodes("linker-1", "linker-2", "linker-3");
+    }
   }
 
   @Test

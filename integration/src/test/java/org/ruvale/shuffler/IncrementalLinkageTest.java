@@ -163,6 +163,23 @@ class IncrementalLinkageTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Linkers cluster a withdrawn record until a mix has room for its withdrawal",
+      withExceptions = AssertionError.class)
+  void undisclosedWithdrawalSeparatesThePersonsThatOnlyItsRecordLinked() throws Exception {
+    Random random = new Random(1);
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 100)) {
+      sites.appendRow(0, createEncoding(0, 0, random, 1));
+      sites.appendRow(1, createEncoding(0, 0, random, 2));
+      sites.appendRow(2, createEncoding(0, 0, random, 1, 2));
+      linkage.publishDraft(linkage.linkNewRows());
+      sites.appendRow(2, null);
+      linkage.publishDraft(linkage.linkNewRows(Map.of(2, 0L)));
+      assertThat(linkage.readPersons()).hasSize(2);
+    }
+  }
+
   private void assertThatLayoutHasTheLiveRows(TestLinkage linkage) throws IOException {
     Map<List<Long>, Long> persons = linkage.readPersons();
     assertThat(persons.keySet().stream().flatMap(List::stream))

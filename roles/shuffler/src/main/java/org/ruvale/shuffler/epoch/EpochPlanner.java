@@ -141,7 +141,7 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
       if (!backlog.hasConsented(end.getSite())) {
         plan.putMaxDisclosedCounts(site, Math.max(0, limitsAfterWithdrawals[site] - recordCount));
       }
-      if (recordCount <= limits[site] && recordCount > limitsAfterWithdrawals[site]) {
+      if (limitsAfterWithdrawals[site] < Math.min(recordCount, limits[site])) {
         plan.setMixesWithdrawnRecords(true).setShufflesAllRows(true);
       }
       if (counts.get(site).coverCount() < MIN_ENCODED_FRACTION * range.countRows(site)) {

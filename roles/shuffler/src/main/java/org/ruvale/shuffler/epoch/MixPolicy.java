@@ -24,7 +24,6 @@ public final class MixPolicy {
 
   private static final int WINDOW_EPOCH_COUNT = 28;
 
-  private final long[] committedCounts;
   private final long[] publishedCounts;
   private final double[] recentCounts;
   private final long publishedSum;
@@ -42,14 +41,12 @@ public final class MixPolicy {
   /**
    * Creates the policy of the pending mix.
    *
-   * @param committedCounts the records that each site has added, in any state
-   * @param publishedCounts those of them in the latest epoch
+   * @param publishedCounts the records that each site has added, up to the previous mix
    * @param recentCounts from {@link #addMix}; empty before the second epoch
    */
-  public MixPolicy(long[] committedCounts, long[] publishedCounts, List<Double> recentCounts) {
-    this.committedCounts = committedCounts.clone();
+  public MixPolicy(long[] publishedCounts, List<Double> recentCounts) {
     this.publishedCounts = publishedCounts.clone();
-    this.recentCounts = Arrays.copyOf(Doubles.toArray(recentCounts), committedCounts.length);
+    this.recentCounts = Arrays.copyOf(Doubles.toArray(recentCounts), publishedCounts.length);
     publishedSum = Arrays.stream(publishedCounts).sum();
     recentSum = Arrays.stream(this.recentCounts).sum();
   }
@@ -116,16 +113,20 @@ public final class MixPolicy {
   }
 
   /**
-   * The usual odds are those of the recent mixes, or of all records after this mix. Other sites'
-   * batches count only once they join a mix, so that a waiting backfill lowers nobody's limit.
+   * The usual odds are those of the recent mixes, or of the published records. A waiting batch
+   * changes no site's limit, not even that of its own.
    */
   private long computeLimit(int site, long coverCount) {
+    long otherCount = publishedSum - publishedCounts[site] + coverCount;
     if (coverCount == 0) {
       return 0;
     }
-    // A first load stands for the site's volume. A smaller backfill does not raise its limit.
-    long ownCount = Math.max(publishedCounts[site], committedCounts[site] - publishedCounts[site]);
-    double totalOdds = (double) ownCount / (publishedSum - publishedCounts[site] + coverCount);
+    // A first load defines its site's odds, against all other records after this mix. They are
+    // within the ratio of its odds in the mix, at any size, if the mix has enough of those records.
+    if (publishedCounts[site] == 0 && MAX_ODDS_RATIO * coverCount >= otherCount) {
+      return (long) (coverCount * MAX_ODDS);
+    }
+    double totalOdds = (double) publishedCounts[site] / otherCount;
     double otherRecentCount = recentSum - recentCounts[site];
     double recentOdds = otherRecentCount > 0 ? recentCounts[site] / otherRecentCount : 0;
     return (long)

@@ -30,7 +30,6 @@ record PendingMix(Backlog backlog, List<ControlWatermark> cut) {
   MixPolicy createPolicy() throws IOException {
     EpochSchedule schedule = backlog.schedule();
     return new MixPolicy(
-        backlog.mapSites(site -> countAddedRecords(backlog.getHead(site))),
         backlog.mapSites(site -> countAddedRecords(getBase(site))),
         Streams.zip(
                 backlog.listSites().stream(),

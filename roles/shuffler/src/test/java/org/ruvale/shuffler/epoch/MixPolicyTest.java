@@ -37,6 +37,8 @@ class MixPolicyTest {
           600000 380000 20000   | 310000 180000 11000    | 310000 180000 11000
           # A late first load holds nobody else.
           3000 3000 0           | 100 100 4500           | 100 100 0
+          3000 3000 0           | 100 100 1              | 100 100 0
+          3000 3000 0           | 2000 2000 4500         | 2000 2000 4500
           # Two very unequal sites.
           990000 10000          | 99000 1000             | 99000 1000
           990000 10000          | 99000 100              | 0 0
@@ -47,11 +49,9 @@ class MixPolicyTest {
   void acknowledgesTheBatchesThatCoverEachOther(String published, String batches, String expected) {
     long[] publishedCounts = parseNumbers(published);
     long[] sizes = parseNumbers(batches);
-    long[] committedCounts = new long[sizes.length];
-    Arrays.setAll(committedCounts, site -> publishedCounts[site] + sizes[site]);
 
     List<List<Candidate>> selection =
-        new MixPolicy(committedCounts, publishedCounts, List.of())
+        new MixPolicy(publishedCounts, List.of())
             .selectCoveredBatches(
                 Collections.nCopies(sizes.length, MixCounts.ZERO),
                 Arrays.stream(sizes).mapToObj(size -> List.of(createBatch(0, size))).toList());
@@ -77,6 +77,12 @@ class MixPolicyTest {
     assertThat(selectThirdSite(createMix(600, 380, 0), batches))
         .containsExactly(batches.get(2), withdrawals);
     assertThat(selectThirdSite(createMix(0, 0, 0), batches)).containsExactly(withdrawals);
+  }
+
+  @Test
+  void waitingBackfillDoesNotRaiseTheLimitOfItsSitesOtherBatches() {
+    List<Candidate> batches = List.of(createBatch(0, 400_000), createBatch(1, 1000));
+    assertThat(selectThirdSite(createMix(3000, 2000, 0), batches)).isEmpty();
   }
 
   @Test
@@ -106,7 +112,7 @@ class MixPolicyTest {
     int coveredCount = 0;
     for (int run = 0; run < 300; run++) {
       long[] published = random.longs(random.nextInt(2, 8), 1_000_000, 50_000_000).toArray();
-      var policy = new MixPolicy(published, published, List.of());
+      var policy = new MixPolicy(published, List.of());
       List<MixCounts> mix = new ArrayList<>(Collections.nCopies(published.length, MixCounts.ZERO));
       List<List<Candidate>> waiting = new ArrayList<>();
       mix.forEach(_ -> waiting.add(new ArrayList<>()));
@@ -156,7 +162,7 @@ class MixPolicyTest {
   }
 
   private static MixPolicy createPolicy(List<Double> recentCounts) {
-    return new MixPolicy(PUBLISHED, PUBLISHED, recentCounts);
+    return new MixPolicy(PUBLISHED, recentCounts);
   }
 
   private static Candidate createBatch(long sequence, long addedCount) {

@@ -92,7 +92,6 @@ final class MixEvaluation {
     Map<String, LateLoadReport> lateFirstLoads = new LinkedHashMap<>();
     for (int site : registries) {
       Map<String, MixInference.Result> results = new LinkedHashMap<>();
-      results.put("deferred", evaluateDeferredLoad(site, seed));
       results.put("mix_delay", evaluateWholeLoad(site, seed));
       results.put(
           "relink",
@@ -140,14 +139,6 @@ final class MixEvaluation {
         Maps.toMap(
             registries.stream().map(sites::get).toList(),
             site -> attack.inferSite(outcome.mixes(), sites.indexOf(site), seed)));
-  }
-
-  /** Attacks the year of mixes after the first load of a site that does not consent. */
-  private MixInference.Result evaluateDeferredLoad(int lateSite, long seed) {
-    Outcome outcome =
-        new MixSimulation(sites, shares, listScenarios().getFirst(), seed)
-            .simulateLateFirstLoad(lateSite);
-    return inference.inferSite(outcome.mixes(), lateSite, seed).withShare(100 * shares[lateSite]);
   }
 
   /** Attacks a daily mix with all rows of a late site. The share is that of the whole network. */

@@ -15,7 +15,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
-import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,7 +43,6 @@ final class MixSimulation {
   private final Scenario scenario;
   private final RandomGenerator random;
   private final List<long[]> mixes = new ArrayList<>();
-  private final long[] committedCounts;
   private final long[] publishedCounts;
   private final List<MixCounts> pendingMix;
   private final List<List<Candidate>> committedBatches = new ArrayList<>();
@@ -88,39 +86,25 @@ final class MixSimulation {
     this.sites = sites;
     this.shares = shares;
     random = new SplittableRandom(seed);
-    committedCounts =
+    publishedCounts =
         Arrays.stream(shares)
             .mapToLong(share -> Math.round(share * scenario.dailyRowCount() * INITIAL_DAY_COUNT))
             .toArray();
-    publishedCounts = committedCounts.clone();
     pendingMix = new ArrayList<>(Collections.nCopies(sites.size(), MixCounts.ZERO));
     sites.forEach(_ -> committedBatches.add(new ArrayList<>()));
   }
 
   /** Runs a year, in which the first registry sends a backfill of half its rows. */
   Outcome simulateYear() {
-    int site = Math.max(0, Iterables.indexOf(sites, MixSimulation::isRegistry));
-    return simulateYear(site, BACKFILL_DAY, () -> committedCounts[site] / 2);
-  }
-
-  /** Runs a year that starts with the first load of {@code lateSite}. */
-  Outcome simulateLateFirstLoad(int lateSite) {
-    long rowCount = committedCounts[lateSite];
-    committedCounts[lateSite] = 0;
-    publishedCounts[lateSite] = 0;
-    return simulateYear(lateSite, 0, () -> rowCount);
-  }
-
-  private Outcome simulateYear(
-      int backfillSite, int backfillDay, LongSupplier getBackfillRowCount) {
+    int backfillSite = Math.max(0, Iterables.indexOf(sites, MixSimulation::isRegistry));
     List<BitSet> outageDays = Stream.generate(this::drawOutageDays).limit(sites.size()).toList();
     ListMultimap<Integer, Long> unsentRowCounts = ArrayListMultimap.create();
     List<Integer> uploadOrder = new ArrayList<>(IntStream.range(0, sites.size()).boxed().toList());
     for (int day = 0; day < DAY_COUNT; day++) {
       int today = day;
       IntPredicate isLive = site -> !outageDays.get(site).get(today);
-      if (day == backfillDay) {
-        commitBatch(backfillSite, getBackfillRowCount.getAsLong());
+      if (day == BACKFILL_DAY) {
+        commitBatch(backfillSite, publishedCounts[backfillSite] / 2);
       }
       Collections.shuffle(uploadOrder, Random.from(random));
       for (int site : uploadOrder) {
@@ -174,7 +158,6 @@ final class MixSimulation {
   }
 
   private void commitBatch(int site, long rowCount) {
-    committedCounts[site] += rowCount;
     committedBatches
         .get(site)
         .add(new Candidate(nextSequence++, new MixCounts(rowCount, rowCount, 0), List.of(), false));
@@ -214,6 +197,6 @@ final class MixSimulation {
   }
 
   private MixPolicy createPolicy() {
-    return new MixPolicy(committedCounts, publishedCounts, recentCounts);
+    return new MixPolicy(publishedCounts, recentCounts);
   }
 }

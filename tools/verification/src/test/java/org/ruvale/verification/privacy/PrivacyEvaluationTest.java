@@ -139,17 +139,6 @@ class PrivacyEvaluationTest {
   }
 
   @Test
-  void lateFirstLoadIsNotAttributedWithoutConsent() {
-    assertThat(report.mixes().lateFirstLoads())
-        .hasSize(3)
-        .allSatisfy((_, load) -> {
-          MixInference.Result result = requireNonNull(load.methods().get("deferred"));
-          assertThat(result.ratio()).isBetween(1.0, 3.0);
-          assertThat(result.nearlyCertain()).isZero();
-        });
-  }
-
-  @Test
   void lateFirstLoadIsHiddenNeitherInOneMixNorInARelink() {
     assertThat(report.mixes().lateFirstLoads())
         .hasSize(3)
