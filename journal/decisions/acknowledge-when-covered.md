@@ -45,7 +45,7 @@ Only 2.5 meets both 3 times guessing and 99%. No limit meets 99% with the backlo
 | wrong guess | finding |
 |---|---|
 | Acknowledged rows only grow until the cut | A site can withdraw what it has added, and a mix kept only each record's last row. The covered site was then alone. If the counts allow that, the plan now mixes those records anyway, with undisclosed withdrawals. |
-| The usual odds can come from all committed records | In the first version, a waiting backfill of half a site's records raised its limit by half. Counting the larger of its published and its waiting records cut 2.85 to 2.69. Review found that this still leaked: behind a backfill of 40 times its records, a site of 1% got half a mix for its next file. Waiting records now count for nothing, so a late site has no batch published before its mix delay ends. The figures above do not depend on that. |
+| The usual odds can come from all committed records | In the first version, a waiting backfill of half a site's records raised its limit by half. Counting the larger of its published and its waiting records cut 2.85 to 2.69. Review found that this still leaked: behind a backfill of 40 times its records, a site of 1% got half a mix for its next file. Waiting records now count for nothing, so a late site waits for its mix delay, or for a mix with 40% of all other records. The figures above do not depend on that. |
 | A batch that was covered at its acknowledgement is within the limit at the cut | An epoch between the two changes the usual odds. The check for withdrawn cover had assumed it, and no longer does. |
 | The same limit gives the same gain at any number of sites | The mean probability of a registry's records is 1.3 to 1.4 times guessing at both sizes. But the top 0.15% of the scores are further out than the top 1.8%. Even a limit of 2 leaves 7.7. |
 

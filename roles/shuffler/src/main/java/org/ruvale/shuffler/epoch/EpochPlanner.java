@@ -1,7 +1,6 @@
 package org.ruvale.shuffler.epoch;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -132,14 +131,15 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
     MixPolicy policy = mix.createPolicy();
     List<MixCounts> counts = mix.countRecords();
     long[] limits = policy.computeLimits(counts);
-    long[] limitsAfterWithdrawals = policy.computeLimits(subtractWithdrawals(counts));
+    long[] limitsAfterWithdrawals = policy.computeLimitsAfterWithdrawals(counts);
+    long[] disclosableCounts = policy.countDisclosableWithdrawals(counts);
     RowRange range = new RowRange(base, watermarks);
     ShufflerPlan.Builder plan = createPlan(watermarks);
     for (int site = 0; site < limits.length; site++) {
       ControlWatermark end = watermarks.get(site);
       long recordCount = counts.get(site).recordCount();
       if (!backlog.hasConsented(end.getSite())) {
-        plan.putMaxDisclosedCounts(site, Math.max(0, limitsAfterWithdrawals[site] - recordCount));
+        plan.putMaxDisclosedCounts(site, disclosableCounts[site]);
       }
       if (limitsAfterWithdrawals[site] < Math.min(recordCount, limits[site])) {
         plan.setMixesWithdrawnRecords(true).setShufflesAllRows(true);
@@ -156,16 +156,6 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
       }
     }
     return new Cut(plan.build(), openRows(watermarks), true);
-  }
-
-  /** Returns the mix if each withdrawal takes back a record that the same mix would add. */
-  private static List<MixCounts> subtractWithdrawals(List<MixCounts> mix) {
-    List<MixCounts> remaining = new ArrayList<>();
-    for (MixCounts counts : mix) {
-      long coverCount = Math.max(0, counts.coverCount() - counts.withdrawalCount());
-      remaining.add(new MixCounts(counts.recordCount(), coverCount, 0));
-    }
-    return remaining;
   }
 
   private Stream<ShufflerAcknowledgement> listAcknowledgements(String site) {

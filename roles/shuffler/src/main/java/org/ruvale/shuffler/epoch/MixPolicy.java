@@ -59,6 +59,26 @@ public final class MixPolicy {
         .toArray();
   }
 
+  /** Returns the limits if each withdrawal takes back a record that {@code mix} would add. */
+  long[] computeLimitsAfterWithdrawals(List<MixCounts> mix) {
+    return computeLimits(
+        Lists.transform(
+            mix,
+            counts ->
+                new MixCounts(
+                    counts.recordCount(),
+                    Math.max(0, counts.coverCount() - counts.withdrawalCount()),
+                    0)));
+  }
+
+  /** Returns how many withdrawals of each site the linkers may receive beside {@code mix}. */
+  long[] countDisclosableWithdrawals(List<MixCounts> mix) {
+    long[] limits = computeLimitsAfterWithdrawals(mix);
+    return IntStream.range(0, limits.length)
+        .mapToLong(site -> Math.max(0, limits[site] - mix.get(site).recordCount()))
+        .toArray();
+  }
+
   /**
    * Returns the {@code candidates} that {@code pendingMix} covers once they have all joined it.
    * Each site's are tried oldest first, and one that does not fit holds no later one.

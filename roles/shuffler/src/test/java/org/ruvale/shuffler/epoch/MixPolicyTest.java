@@ -99,6 +99,31 @@ class MixPolicyTest {
         .containsExactly(exempt);
   }
 
+  /** The third site may have 2.5 * 20,000 * 9,800 / (980,000 + 9,800) = 495 records. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # added records | withdrawals | disclosable
+          0 0 0           | 0 0 1       | 0 0 0
+          0 0 0           | 90000 0 0   | 0 0 0
+          6000 3800 200   | 0 0 0       | 8851 5605 295
+          6000 3800 200   | 0 0 5000    | 8115 5305 295
+          6000 3800 200   | 6000 0 0    | 8851 0 0
+          """)
+  void disclosesWithdrawalsOnlyUpToTheLimit(String added, String withdrawn, String expected) {
+    long[] addedCounts = parseNumbers(added);
+    long[] withdrawalCounts = parseNumbers(withdrawn);
+    List<MixCounts> mix =
+        IntStream.range(0, 3)
+            .mapToObj(
+                site -> new MixCounts(addedCounts[site], addedCounts[site], withdrawalCounts[site]))
+            .toList();
+    assertThat(createPolicy(List.of()).countDisclosableWithdrawals(mix))
+        .isEqualTo(parseNumbers(expected));
+  }
+
   @Test
   void correctionsAndWithdrawalsAreNoCover() {
     List<MixCounts> mix =

@@ -2,6 +2,7 @@ package org.ruvale.verification.privacy;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
@@ -11,6 +12,8 @@ import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.ruvale.shuffler.epoch.MixCounts;
+import org.ruvale.shuffler.epoch.MixPolicy;
 import org.ruvale.verification.privacy.MixSimulation.Outcome;
 import org.ruvale.verification.privacy.MixSimulation.Scenario;
 
@@ -92,6 +95,7 @@ final class MixEvaluation {
     Map<String, LateLoadReport> lateFirstLoads = new LinkedHashMap<>();
     for (int site : registries) {
       Map<String, MixInference.Result> results = new LinkedHashMap<>();
+      results.put("covered", evaluateCoveredLoad(site, seed));
       results.put("mix_delay", evaluateWholeLoad(site, seed));
       results.put(
           "relink",
@@ -139,6 +143,31 @@ final class MixEvaluation {
         Maps.toMap(
             registries.stream().map(sites::get).toList(),
             site -> attack.inferSite(outcome.mixes(), sites.indexOf(site), seed)));
+  }
+
+  /**
+   * Attacks the smallest mix that covers a late first load without its site's consent, in which all
+   * other sites send a backfill. The share is that of the network after this mix.
+   */
+  private MixInference.Result evaluateCoveredLoad(int lateSite, long seed) {
+    long[] dailyCounts =
+        Arrays.stream(shares).mapToLong(share -> Math.round(1e6 * share)).toArray();
+    long[] published = new long[sites.size()];
+    Arrays.setAll(
+        published,
+        site -> site == lateSite ? 0 : dailyCounts[site] * MixSimulation.INITIAL_DAY_COUNT);
+    var policy = new MixPolicy(published, List.of());
+    long[] mix = new long[sites.size()];
+    mix[lateSite] = dailyCounts[lateSite] * MixSimulation.INITIAL_DAY_COUNT;
+    List<MixCounts> counts =
+        Lists.transform(Longs.asList(mix), count -> new MixCounts(count, count, 0));
+    while (policy.computeLimits(counts)[lateSite] < mix[lateSite]) {
+      Arrays.setAll(mix, site -> mix[site] + (site == lateSite ? 0 : dailyCounts[site]));
+    }
+    long networkSize = Arrays.stream(published).sum() + Arrays.stream(mix).sum();
+    return inference
+        .inferSite(List.of(mix), lateSite, seed)
+        .withShare(100.0 * mix[lateSite] / networkSize);
   }
 
   /** Attacks a daily mix with all rows of a late site. The share is that of the whole network. */

@@ -139,6 +139,17 @@ class PrivacyEvaluationTest {
   }
 
   @Test
+  void lateFirstLoadIsNotAttributedWithoutConsent() {
+    assertThat(report.mixes().lateFirstLoads())
+        .hasSize(3)
+        .allSatisfy((_, load) -> {
+          MixInference.Result result = requireNonNull(load.methods().get("covered"));
+          assertThat(result.ratio()).isBetween(1.0, 3.0);
+          assertThat(result.nearlyCertain()).isZero();
+        });
+  }
+
+  @Test
   void lateFirstLoadIsHiddenNeitherInOneMixNorInARelink() {
     assertThat(report.mixes().lateFirstLoads())
         .hasSize(3)
