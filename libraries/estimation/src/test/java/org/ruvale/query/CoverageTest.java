@@ -278,6 +278,20 @@ class CoverageTest {
         .allMatch(outcome -> outcome.meanWidth <= 2.5);
   }
 
+  /** The other simulations of this model leave out the few deaths of day 730. */
+  @ExpectedToFail(
+      value = "One of the first 200 fits has a null coefficient",
+      withExceptions = AssertionError.class)
+  @Test
+  void coxFitOfTenCovariatesWithTheEventsOfItsLastDayIsAlwaysReleased() {
+    String measure = "Cox regression, 10 covariates";
+    CompiledQuery query =
+        compileMeasure(TestQueries.MEASURES.get(measure).replace(" AND days < 730", ""), 1);
+
+    assertThat(simulateCohorts(measure, query, new TestPopulation(query.plan()), 50_000, RUN_COUNT))
+        .allMatch(outcome -> outcome.releasedCount >= RUN_COUNT - RUN_COUNT / 1000);
+  }
+
   @ExpectedToFail(
       value = "One of the first 200 fits has two null coefficients",
       withExceptions = AssertionError.class)

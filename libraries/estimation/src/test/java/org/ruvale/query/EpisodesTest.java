@@ -100,6 +100,28 @@ class EpisodesTest {
   }
 
   @Test
+  void refusesANullTestOfAnEpisodesEndDate() {
+    String format =
+        """
+        episodes: {stay: {max_gap: 0}}
+        index: {select: first, from: stay, where: "%s"}
+        variables: {discharge: {aggregate: index, value: end_date}}
+        cohort: "%s"
+        measure: {type: count}
+        epsilon: 1
+        """;
+    for (String query :
+        List.of(
+            format.formatted("end_date IS NULL", "TRUE"),
+            format.formatted("COALESCE(end_date, '2025-12-31') > start_date", "TRUE"),
+            format.formatted("TRUE", "discharge IS NOT NULL"))) {
+      assertThatThrownBy(() -> TestQueries.COMPILER.compile(query))
+          .isInstanceOf(InvalidQueryException.class)
+          .hasMessageContaining("an episode's end_date is never null");
+    }
+  }
+
+  @Test
   void sitesShareOneBitForEachConjunctionOfTheirConditions() {
     Plan plan =
         COMPILER
