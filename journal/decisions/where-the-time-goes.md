@@ -31,3 +31,180 @@ They are counts for this family of protocols, not proofs, for a mean standard qu
 | 36 µs for each loaded record | inflate 0.4, parse 3, encode 14, ten cipher passes 2, index 21 entries 2, search and cluster 15. Parsing and clustering are guesses |
 
 The least wait is the CPU time spread over all cores, plus the bytes at the links' rate, plus the rounds: 12 ms on 32 cores.
+
+## The first run at full size
+
+Release 0.3.0 (d5340e43) against commit 8c8a7a25, which has one evaluation in place of two, the cached row counters, Gaussian noise and
+the cheaper identities at sites. It lacks parity descent, leased tasks and the single first epoch. 41,982,777 records (seed 77) at 17 sites;
+52 nodes with production JVM options and the client on one otherwise idle AMD EPYC machine with 32 cores and 128 GiB.
+
+Each commit loaded a cluster once. Then they ran alternately, three times each, from stopped nodes, with the same queries in the runs of one number:
+
+```sh
+./ruvale bench --cluster DIR --people 18000000 --seed 77 --warm-up 0 --defer-check --mix count --sequential 1
+./ruvale bench --cluster DIR --warm-up 0 --defer-check --phase rate=1,duration=60 --phase rate=5,duration=20 \
+    --phase rate=5,duration=40 --phase sequential=40
+```
+
+The disk could not hold both clusters whole, so the two replicas of a site or shuffler shared each immutable file through a hard link, and with it its page cache.
+
+**The oracle checked 86 answers of each commit, and none was wrong:** 70 evenly spaced ones of the third run's 400, on 13 epochs, and the checking run's 16,
+of which 15 are exact. The other answers were not checked. Release 0.3.0 had the [corrected oracle](../bugs/verification/oracle-rejects-copied-rows.md).
+Sampling was a wrong guess: a check was expected to take over five minutes, and took 115 and 121 s, of which 92 to 95 s built the oracle. Check all answers next time.
+
+### The comparison
+
+Runs 1, 2 and 3. Costs are for each submitted query; those of 0.3.0 are converted from its figures for each released one.
+
+| figure | 0.3.0 | 8c8a7a25 | target | limit |
+|---|---|---|---|---|
+| **5 queries/s, 200 queries:** refused | 10, 7, 1 | 6, 0, 0 | 0 | |
+| p99 of the answers, s | 27.0, 25.9, 28.9 | 14.3, 12.8, 6.7 | 0.7 | |
+| p50, s | 7.8, 8.4, 6.7 | 3.0, 3.3, 2.7 | | 0.012 |
+| core-s | 8.1, 8.0, 7.5 | 6.8, 6.5, 5.8 | 1.5 | 0.35 |
+| MB | 227, 231, 214 | 133, 127, 110 | 60 | 30 |
+| MB of the heaviest 5% | not measured | 614, 559, 457 | 200 | |
+| rounds | not measured | 283, 272, 282 | 120 | 60 |
+| peak memory, GB | 99, 100, 99 | 95, 96, 96 | 60 | |
+| **the 100 queries before, at 5 queries/s:** refused | 4, 5, 3 | 0, 1, 0 | | |
+| p99 of the answers, s | 14.3, 13.9, 12.7 | 8.1, 6.5, 8.8 | | |
+| **the first minute, at 1 query/s:** longest of 60 waits, s | 7.5, 6.8, 16.3 | 3.1, 4.4, 5.3 | 2 | |
+| p50, s | 1.37, 1.40, 1.65 | 0.65, 0.68, 0.83 | | |
+| core-s | 22.2, 20.3, 20.2 | 12.0, 14.1, 13.0 | | |
+| **40 queries, one at a time:** p50, s | 0.38, 0.39, 0.38 | 0.32, 0.34, 0.34 | | 0.012 |
+| longest wait, s | 0.74, 1.37, 2.51 | 0.75, 1.10, 2.07 | | |
+| core-s | 6.5, 7.1, 8.5 | 5.2, 5.6, 7.1 | 1.5 | 0.35 |
+| mean MB | 243, 254, 304 | 130, 139, 177 | 60 | 30 |
+| largest MB | 749, 1,677, 2,341 | 380, 851, 1,186 | | |
+| rounds | not measured | 252, 249, 286 | 120 | 60 |
+| **the load,** one run: seconds | 313 | 258 | 100 | 47 |
+| core-s: all; sites; linkers | 8,001; 5,729; 1,521 | 5,853; 3,745; 1,460 | 3,000 | 1,510 |
+| peak memory; disk, GB | 79; 41.6 | 79; 42.9 | 50 | |
+
+Bytes fell by 41 to 49%, but CPU time only by 16 to 23%. **Every target is missed.** At 6 core-s a query, 5 queries/s need all 32 cores, so the
+waits at that rate are those of a saturated machine, and small changes of CPU time move them severalfold. They were measured 80 to 120 s after
+the nodes' first query. Compare only within one table: on another machine, single unchecked runs of 0.3.0 had these figures, and its load took 343 s and 8,885 core-s.
+
+| queries/s | queries | refused | p50, s | p99, s | core-s | MB |
+|---|---|---|---|---|---|---|
+| one at a time | 100 | 0 | 0.33 | 1.5 | 6.1 | 207 |
+| 1, in the first 45 s | 45 | 0 | 1.0 | 6.4 | 21 | 260 |
+| 3, in two runs | 180, 150 | 0 | 0.71, 0.57 | 3.7, 2.5 | 6.2, 6.3 | 211, 238 |
+| 5 | 300 | 0 | 2.4 | 7.9 | 5.9 | 239 |
+| 10, of which 5.3 were answered | 300 | 35 | 8.0 | 35 | 5.6 | 230 |
+
+### Queries at 5 queries/s
+
+Run 2 of 8c8a7a25, which was chosen beforehand: p50 3.29 s and p99 12.8 s, against a limit of 0.012 s. The phases from `load` to `release` are the workers'.
+The rows of `derive`, at most 0.006 s, are omitted.
+
+| typical: the middle fifth | half done | 90% | last | seconds | computing | sending and receiving | waiting for a core | waiting for peers | waiting without a thread | rounds | MB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| admission |  |  | 0.059 | 0.059 |  |  |  |  |  |  |  |
+| load | 0.288 | 0.295 | 0.295 | 0.153 | 0.007 | 0 | 0.017 | 0.034 | 0.095 | 0 | 0 |
+| queue | 0.319 | 0.326 | 0.326 | 0.059 | 0 | 0 | 0 | 0 | 0.059 | 0 | 0 |
+| fetch | 0.572 | 0.581 | 0.581 | 0.252 | 0.004 | 0.002 | 0.032 | 0.088 | 0.125 | 16 | 0.04 |
+| permute | 0.704 | 0.781 | 0.781 | 0.116 | 0.009 | 0 | 0.05 | 0.049 | 0.008 | 4.4 | 0.008 |
+| select | 1.49 | 1.51 | 1.51 | 0.81 | 0.021 | 0.008 | 0.108 | 0.338 | 0.335 | 33.7 | 26.2 |
+| debit | 1.49 | 1.51 | 1.51 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| evaluate | 3.14 | 3.15 | 3.15 | 1.65 | 0.113 | 0.048 | 0.424 | 0.862 | 0.202 | 205 | 97.1 |
+| release | 3.33 | 3.34 | 3.34 | 0.19 | 0.013 | 0.005 | 0.049 | 0.116 | 0.007 | 28.8 | 0.74 |
+| **all worker phases** | 3.34 | 3.35 | 3.35 | 3.23 | 0.167 | 0.063 | 0.68 | 1.49 | 0.836 | 284 | 124 |
+| gateway inputs |  |  | 0.592 | 0.533 |  |  |  |  |  |  |  |
+| gateway debit |  |  | 0.611 | 0.019 |  |  |  |  |  |  |  |
+| gateway output |  |  | 3.35 | 2.74 |  |  |  |  |  |  |  |
+| gateway store |  |  | 3.38 | 0.028 |  |  |  |  |  |  |  |
+| answer |  |  | 3.38 |  |  |  |  |  |  |  |  |
+
+| slowest 1% | half done | 90% | last | seconds | computing | sending and receiving | waiting for a core | waiting for peers | waiting without a thread | rounds | MB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| admission |  |  | 0.077 | 0.077 |  |  |  |  |  |  |  |
+| load | 5.01 | 5.01 | 5.01 | 0.141 | 0.004 | 0 | 0.013 | 0.045 | 0.079 | 0 | 0 |
+| queue | 9.95 | 9.95 | 9.95 | 4.95 | 0 | 0 | 0 | 0 | 4.95 | 0 | 0 |
+| fetch | 10.3 | 10.4 | 10.4 | 0.381 | 0.005 | 0.003 | 0.049 | 0.265 | 0.059 | 20 | 0.048 |
+| permute | 10.4 | 10.4 | 10.4 | 0.037 | 0.004 | 0 | 0.017 | 0.014 | 0.002 | 0 | 0 |
+| select | 11.7 | 11.7 | 11.7 | 1.37 | 0.022 | 0.009 | 0.063 | 0.177 | 1.1 | 40.5 | 21.7 |
+| debit | 11.7 | 11.7 | 11.7 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| evaluate | 12.9 | 12.9 | 12.9 | 1.19 | 0.165 | 0.056 | 0.2 | 0.461 | 0.309 | 159 | 132 |
+| release | 13 | 13 | 13 | 0.073 | 0.005 | 0.004 | 0.03 | 0.031 | 0.002 | 30.5 | 0.106 |
+| **all worker phases** | 13 | 13 | 13 | 8.15 | 0.205 | 0.072 | 0.373 | 0.993 | 6.5 | 248 | 153 |
+| gateway inputs |  |  | 10.4 | 10.3 |  |  |  |  |  |  |  |
+| gateway debit |  |  | 10.4 | 0.014 |  |  |  |  |  |  |  |
+| gateway output |  |  | 13 | 2.63 |  |  |  |  |  |  |  |
+| gateway store |  |  | 13 | 0.013 |  |  |  |  |  |  |  |
+| answer |  |  | 13 |  |  |  |  |  |  |  |  |
+
+| machine | seconds | computing | kernel | disk wait | stolen | idle | sent MB/s | disk MB/s | cores of the busiest roles |
+|---|---|---|---|---|---|---|---|---|---|
+| until 90% were answered | 0.307 to 43.5 | 81% | 10% | 0% | 0% | 9% | 1690 | 3.93 | aggregator 21.5, site 4.6, control 1.1 |
+| the rest | 43.5 to 46 | 75% | 10% | 0% | 0% | 14% | 1880 | 2.48 | aggregator 22.1, site 3, control 1 |
+
+| slowest queries | at | wait | MB | rounds | why |
+|---|---|---|---|---|---|
+| a rate | 32.6 | 13.3 | 199 | 322 | 5.17 s in `queue`, waiting without a thread |
+| a count | 32 | 12.8 | 108 | 173 | 4.73 s in `queue`, waiting without a thread |
+
+| worker | a-1 | a-2 | b-1 | b-2 | c-1 | c-2 |
+|---|---|---|---|---|---|---|
+| was last | 15% | 15% | 17% | 17% | 23% | 15% |
+| core-ms a MB | 9.88 | 9.69 | 9.38 | 9.45 | 9.36 | 9.36 |
+
+- **The machine was computing:** 91% busy, with no disk wait. A typical query's workers computed and sent for 0.23 s of its 3.4 s, and waited for the rest: for a core,
+  for peers that waited for one, or for a permit.
+- **There is no long tail across workers.** The last one ends at most 0.08 s after the median one, and none is slower than the others.
+- **The slowest queries waited for others,** and were not heavy. Their workers started 4.8 s after the admission, which no span covers and which is presumably
+  the gateway's queue, and then queued for 5 s more. In run 3, the slowest was a count of 42 MB that spent 6.8 s in `select`, mostly without a thread.
+- One of run 1's two slowest queries had a failed attempt, although no fault was injected. Its cause was not recorded.
+- Sites take 4.6 cores and control 1.1, which is 1.3 core-s a query: most of the target of 1.5, before any worker runs.
+
+Alone, in run 1, the machine was 56% idle, and the slowest query was a regression with 2.4 times the mean CPU time:
+
+| one at a time: the middle fifth | half done | 90% | last | seconds | computing | sending and receiving | waiting for a core | waiting for peers | waiting without a thread | rounds | MB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| admission |  |  | 0.022 | 0.022 |  |  |  |  |  |  |  |
+| load | 0.048 | 0.051 | 0.051 | 0.021 | 0.003 | 0 | 0.001 | 0.006 | 0.011 | 0 | 0 |
+| queue | 0.055 | 0.055 | 0.055 | 0.009 | 0 | 0 | 0 | 0 | 0.009 | 0 | 0 |
+| fetch | 0.098 | 0.098 | 0.098 | 0.043 | 0.004 | 0.003 | 0.004 | 0.011 | 0.021 | 20 | 0.049 |
+| permute | 0.113 | 0.116 | 0.116 | 0.011 | 0.005 | 0 | 0.002 | 0.003 | 0.001 | 0 | 0 |
+| select | 0.146 | 0.146 | 0.146 | 0.036 | 0.011 | 0.004 | 0.003 | 0.018 | 0.001 | 22.4 | 18.9 |
+| debit | 0.146 | 0.146 | 0.146 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| evaluate | 0.297 | 0.299 | 0.299 | 0.152 | 0.063 | 0.033 | 0.012 | 0.042 | 0.002 | 190 | 94 |
+| release | 0.31 | 0.31 | 0.31 | 0.012 | 0.003 | 0.003 | 0 | 0.004 | 0.001 | 28.3 | 0.217 |
+| **all worker phases** | 0.31 | 0.311 | 0.311 | 0.285 | 0.09 | 0.043 | 0.024 | 0.083 | 0.046 | 260 | 113 |
+| answer |  |  | 0.323 |  |  |  |  |  |  |  |  |
+
+So CPU time comes first on one machine. The wait at 5 queries/s cannot approach the 0.3 s of a lone query until a query takes well under 6 core-s.
+
+### The load
+
+Commit 8c8a7a25: 258 s and 5,850 core-s, against a limit of 47 s and 1,510 core-s.
+
+| phase | nodes | half done | 90% | last | seconds a node |
+|---|---|---|---|---|---|
+| site parse | 17 | 37.2 | 87.7 | 103 | 45.5 |
+| site commit | 17 | 49.4 | 109 | 121 | 12.3 |
+| shuffler mix, with the sites' encoding | 1 | | | 192 | 124 |
+| shuffler link | 1 | | | 242 | 77.2 |
+| shuffler layout | 1 | | | 258 | 22.7 |
+| in an epoch | 17 | 137 | 258 | 258 | |
+
+| machine | seconds | computing | kernel | disk wait | stolen | idle | sent MB/s | disk MB/s | cores of the busiest roles |
+|---|---|---|---|---|---|---|---|---|---|
+| until 90% of the sites were in an epoch | 0.146 to 258 | 66% | 6% | 5% | 1% | 23% | 281 | 261 | site 14.5, linker 5.7, shuffler 1.2 |
+| until 90% of the sites had committed | 0.146 to 110 | 87% | 4% | 2% | 1% | 7% | 233 | 235 | site 23.7, linker 1.8, aggregator 1.5 |
+| first epoch, mix | 23.9 to 48 | 94% | 3% | 0% | 1% | 2% | 75.5 | 124 | site 24.2, aggregator 4.1, linker 1.2 |
+| link | 48 to 56.4 | 93% | 4% | 0% | 0% | 3% | 53.8 | 190 | site 18.5, linker 6, aggregator 5.2 |
+| second epoch, mix | 64.9 to 109 | 79% | 4% | 5% | 0% | 12% | 432 | 438 | site 22.1, linker 2.2, shuffler 1.4 |
+| link | 109 to 129 | 70% | 8% | 1% | 1% | 21% | 150 | 186 | linker 16.8, site 6.7, shuffler 0.4 |
+| layout | 130 to 137 | 22% | 2% | 0% | 0% | 76% | 97.3 | 72.6 | shuffler 3.4, site 2.6, aggregator 0.7 |
+| third epoch, mix | 137 to 193 | 67% | 6% | 3% | 0% | 24% | 655 | 336 | site 17.2, linker 3.1, shuffler 2 |
+| link | 193 to 242 | 40% | 10% | 19% | 0% | 30% | 109 | 351 | linker 14.4, site 0.6, control 0.3 |
+| layout | 243 to 258 | 13% | 2% | 0% | 0% | 85% | 88.5 | 104 | shuffler 3, site 0.6, linker 0.5 |
+
+| last sites | committed | in an epoch | why |
+|---|---|---|---|
+| hospital-01 | 121 | 258 | 3.96 times the median site's rows at 1.54 times its rate; then 136 s of waiting for shufflers and linkers |
+| hospital-02 | 109 | 258 | 3.35 times the rows at 1.45 times the rate; then 148 s of waiting |
+
+The first half is bound by the sites' CPU time. The second is three steps in sequence, of which none fills the machine: the last link waits for the disk
+for 19% of the cores' time, and a layout uses 3 cores. The largest sites have more work, and so miss the second epoch.
