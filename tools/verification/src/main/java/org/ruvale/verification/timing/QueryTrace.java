@@ -8,7 +8,7 @@ import static java.util.stream.Collectors.toMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.ruvale.config.NodeDescriptor;
@@ -37,12 +37,33 @@ record QueryTrace(TimedQuery query, List<NodeSpan> gatewaySpans, List<NodeSpan> 
 
   /** Returns what the busiest operator sent in {@code spans}. */
   static double countOperatorMegabytes(List<NodeSpan> spans) {
-    return findMaxSum(spans, span -> span.node().organization(), NodeSpan::getMegabytes);
+    return spans.stream()
+        .collect(
+            groupingBy(span -> span.node().organization(), summingDouble(NodeSpan::getMegabytes)))
+        .values()
+        .stream()
+        .reduce(0.0, Math::max);
   }
 
   /** Returns the rounds in sequence on the worker that has the most. */
   static double countRounds(List<NodeSpan> spans) {
-    return findMaxSum(spans, NodeSpan::node, span -> span.span().roundCount());
+    return spans.stream().collect(groupingBy(NodeSpan::node)).values().stream()
+        .mapToLong(QueryTrace::countChainRounds)
+        .max()
+        .orElse(0);
+  }
+
+  /** A worker runs several leases of a query at once, so only spans that do not overlap add up. */
+  private static long countChainRounds(List<NodeSpan> spans) {
+    var roundCountsByEnd = new TreeMap<>(Map.of(Double.NEGATIVE_INFINITY, 0L));
+    for (NodeSpan span : spans.stream().sorted(comparingDouble(NodeSpan::end)).toList()) {
+      long earlierCount = roundCountsByEnd.headMap(span.start(), true).lastEntry().getValue();
+      roundCountsByEnd.put(
+          span.end(),
+          Math.max(
+              roundCountsByEnd.lastEntry().getValue(), earlierCount + span.span().roundCount()));
+    }
+    return roundCountsByEnd.lastEntry().getValue();
   }
 
   /** Returns when each node had finished {@code spans}. */
@@ -77,11 +98,5 @@ record QueryTrace(TimedQuery query, List<NodeSpan> gatewaySpans, List<NodeSpan> 
     return phases.stream()
         .max(comparingDouble(spans -> spans.stream().mapToDouble(value).sum()))
         .orElse(List.of());
-  }
-
-  private static double findMaxSum(
-      List<NodeSpan> spans, Function<NodeSpan, Object> key, ToDoubleFunction<NodeSpan> value) {
-    return spans.stream().collect(groupingBy(key, summingDouble(value))).values().stream()
-        .reduce(0.0, Math::max);
   }
 }

@@ -64,6 +64,15 @@ class TablesTest {
   }
 
   @Test
+  void roundsOfConcurrentLeasesCountOnce() {
+    addQuery("query", 0, 1);
+    addSpan(A1, "query", "evaluate", 0.75, 1.25, 0);
+    addSpan(A1, "query", "release", 1.5, 2, 0);
+
+    assertThat(new QueryTables(createRecording(), queries).computeMeanRounds()).isEqualTo(100);
+  }
+
+  @Test
   void loadTablesNameTheLastSite() {
     List<LoadTables.Upload> uploads = new ArrayList<>();
     for (int index = 1; index <= 3; index++) {
