@@ -110,8 +110,11 @@ class AggregatorTest {
     double plannedChunkCount = sumWorkerMetric("ruvale_aggregator_chunks_total");
     for (AggregatorEvaluateRequest.Builder request : requests) {
       try (ScriptedAttempt attempt = startAttempt(attachTicket(request))) {
-        assertThat(attempt.awaitLease(attempt.grantLeases(shards).getFirst()))
+        List<Part> leases = attempt.grantLeases(shards);
+        assertThat(attempt.awaitLease(leases.getFirst()))
             .allMatch(event -> event.getFailure().getKind() == Kind.NOT_DEBITED);
+        assertThat(attempt.runRelease(leases, Duration.ofSeconds(2)))
+            .allMatch(AggregatorEvent::hasFailure);
       }
     }
     assertThat(sumWorkerMetric("ruvale_aggregator_chunks_total")).isEqualTo(plannedChunkCount);

@@ -89,6 +89,22 @@ final class ScriptedAttempt implements AutoCloseable {
 
   /** Names the winners, and returns the first triple's outputs or failures. */
   List<AggregatorEvent> runRelease(List<Part> winners) {
+    return awaitEvents(winners.getFirst().triple(), startRelease(winners));
+  }
+
+  /**
+   * A release waits for a failed lease until it is revoked. This revokes it after {@code delay}.
+   */
+  List<AggregatorEvent> runRelease(List<Part> winners, Duration delay) {
+    long id = startRelease(winners);
+    Uninterruptibles.sleepUninterruptibly(delay);
+    calls
+        .values()
+        .forEach(call -> call.onNext(AggregatorCommand.newBuilder().setRevokedId(id).build()));
+    return awaitEvents(winners.getFirst().triple(), id);
+  }
+
+  private long startRelease(List<Part> winners) {
     var release = AggregatorRelease.newBuilder().setId(IDS.nextLong());
     for (Part part : winners) {
       release
@@ -98,7 +114,7 @@ final class ScriptedAttempt implements AutoCloseable {
     }
     AggregatorCommand command = AggregatorCommand.newBuilder().setRelease(release).build();
     winners.forEach(part -> part.triple().forEach(worker -> getCall(worker).onNext(command)));
-    return awaitEvents(winners.getFirst().triple(), release.getId());
+    return release.getId();
   }
 
   long[] computeOutput(List<Part> winners) {

@@ -28,12 +28,14 @@ import org.ruvale.client.QueryOptions;
 import org.ruvale.client.RefusalException;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
+import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.PortAllocator;
 import org.ruvale.cluster.provision.Profiles;
 import org.ruvale.config.ConfigFiles;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
+import org.ruvale.node.Failpoints;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.schema.DataDictionary.Column;
 import tools.jackson.databind.JsonNode;
@@ -194,6 +196,35 @@ class ShardedWorkersTest {
         worker.resume();
       }
     }
+  }
+
+  /** The worker sends heartbeats during its delay, so only a hedge can take its tasks away. */
+  @Test
+  void lateLeaseIsHedgedAndCountsOnce() throws Exception {
+    NodeProcess worker = cluster.local.getNode("aggregator-b-2");
+    worker.kill();
+    worker.start(List.of(), List.of("-D" + Failpoints.PROPERTY + "=aggregator.delayed-lease"));
+    try {
+      cluster.local.start();
+      double hedgeCount = countHedges();
+      TestCluster.waitUntil(
+          "a lease is hedged",
+          TIMEOUT,
+          () -> {
+            assertThat(countPersons()).isEqualTo(personCount);
+            return countHedges() > hedgeCount + 2;
+          });
+    } finally {
+      worker.kill();
+    }
+  }
+
+  private static double countHedges() throws Exception {
+    return NodeMonitor.fetchMetrics(cluster.local.getNode("gateway-1").getDescriptor())
+        .lines()
+        .filter(line -> line.startsWith("ruvale_gateway_leases_total") && line.contains("hedge"))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
   }
 
   /** The levels' order determines how a site encodes them, and how a gateway labels the groups. */

@@ -92,6 +92,7 @@ final class LeaseSession {
 
     ControlQuery entry = admission.awaitOtherLeases(debit, () -> true);
     timer.endPhase("debit");
+    Failpoints.delayThread("aggregator.delayed-lease");
 
     List<Capacity> capacities =
         paddings
