@@ -31,6 +31,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Drives the web console in a browser. Each test signs in to a new project. */
 @Tag("browser")
+@Tag("long")
 class ConsoleTest {
   private static final int PHONE_WIDTH = 375;
   private static final String COUNT_QUERY =

@@ -12,6 +12,7 @@ import java.util.function.DoubleUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.circuit.release.ReleaseProgram;
@@ -27,6 +28,7 @@ import org.ruvale.query.simulation.PlaintextRecord;
  * Estimates each measure's privacy loss from the three parties' outputs on neighbouring data sets.
  * The thresholds are left out, as they cost delta and not epsilon.
  */
+@Tag("statistical")
 class PrivacyAuditTest {
   private static final double EPSILON = 2;
   private static final int SAMPLE_COUNT = 2_048;
