@@ -71,7 +71,20 @@ Measured on 32 cores at a load average of 50 to 140, so the wall times are upper
 | `ResearcherClientsTest`, `ConsoleTest`, `DistributionTest` | 289, 396, 337 | 1,290, 1,590, 1,490 |
 
 So these five statistical classes together cost about as much as one large cluster class, and now run at low priority beside the clusters.
-The clusters' processor time is the limit of the full run, and this change does not lower it. The full run was not timed with this change.
+The clusters' processor time is the limit of the full run, and this change does not lower it.
+
+**The first full run took over 35 minutes, against a limit of 30.** It had 45 cluster classes, on an otherwise idle machine of 32 cores.
+
+| phase | seconds |
+|---|---|
+| the modules' tests, but for `circuit` | 130 |
+| `circuit`; Error Prone, for which the clusters waited | 270; 316 |
+| the clusters, five at a time | about 1,800 |
+| the longest: `EpochScheduleTest`, `StudiesTest`, `ConsoleTest`, `EpochFailoverTest` | 747, 564, 452, 427 |
+
+Two samples of the cluster phase had 23% and 1% idle processors. In a third, of 12 s, the JIT compilers had a third of the threads' time.
+Error Prone now runs beside the clusters; that was not timed. Not tried: `-XX:ActiveProcessorCount=4` for the nodes, which size
+their pools for all 32 cores, and sharing one cluster between classes. Giving Error Prone the optimizing compiler gained nothing.
 
 The order no longer depends on class names: classes tagged `long` start first, and the others by the size of their source.
 
