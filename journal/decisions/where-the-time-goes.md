@@ -208,3 +208,111 @@ Commit 8c8a7a25: 258 s and 5,850 core-s, against a limit of 47 s and 1,510 core-
 
 The first half is bound by the sites' CPU time. The second is three steps in sequence, of which none fills the machine: the last link waits for the disk
 for 19% of the cores' time, and a layout uses 3 cores. The largest sites have more work, and so miss the second epoch.
+
+## The second run at full size
+
+Commit bcf6da62 adds parity descent, shallow circuits, leased tasks with two homes, the single first epoch and cheaper linkage. The population and the method
+are those of the first run, on a fresh machine of the same type, with shorter phases and therefore other queries:
+
+```sh
+RUVALE_JAVA_OPTIONS=-Xmx4g ./ruvale bench --cluster DIR --warm-up 0 --defer-check --phase rate=1,duration=40 \
+    --phase rate=5,duration=15 --phase rate=5,duration=40 --phase sequential=25    # three times
+./ruvale bench --cluster DIR --warm-up 0 --sequential 1
+```
+
+**The oracle checked all 1,037 answers of bcf6da62, on 31 epochs, in 330 s, and none was wrong.** No query was refused.
+
+**The alternating comparison with 0.3.0 failed.** Its cluster was loaded second, into 42 GB of free disk, which was too little. That load timed out,
+run 1 repeated it and ended with `disk_full`, and run 2 completed it before its phases. Its two remaining runs are unchecked, on a cluster with
+interrupted loads, and cost more than in the first comparison, so no ratio should be taken from them. The column of 8c8a7a25 is copied from above;
+a difference in time from it may be the machine's.
+
+| figure | bcf6da62, runs 1, 2, 3 | 0.3.0, runs 2, 3 | 8c8a7a25, other machine | target | limit |
+|---|---|---|---|---|---|
+| **5 queries/s, 200 queries:** refused | 0, 0, 0 | 18, 18 | 6, 0, 0 | 0 | |
+| p99 of the answers, s | 7.7, 19.4, 7.9 | 41.7, 36.2 | 14.3, 12.8, 6.7 | 0.7 | |
+| p50 of the answers, s | 3.0, 4.7, 3.2 | 12.8, 9.6 | 3.0, 3.3, 2.7 | | 0.012 |
+| core-s | 6.2, 6.5, 6.1 | 10.0, 9.6 | 6.8, 6.5, 5.8 | 1.5 | 0.35 |
+| MB | 116, 132, 124 | 279, 278 | 133, 127, 110 | 60 | 30 |
+| MB of the heaviest 5% | 521, 552, 548 | | 614, 559, 457 | 200 | |
+| rounds | 188, 204, 196 | | 283, 272, 282 | 120 | 60 |
+| peak memory, GB | 95, 96, 97 | 103, 99 | 95, 96, 96 | 60 | |
+| **the 75 queries before:** refused | 0, 0, 0 | 2, 4 | 0, 1, 0 of 100 | | |
+| p99 of the answers, s | 7.1, 8.1, 16.2 | 13.9, 21.2 | 8.1, 6.5, 8.8 | | |
+| **at 1 query/s, after the start:** longest wait, s | 4.6, 3.5, 5.6 | 4.0, 10.5 | 3.1, 4.4, 5.3 | 2 | |
+| **one at a time:** p50, s | 0.34, 0.34, 0.33 | 0.46, 0.46 | 0.32, 0.34, 0.34 | | 0.012 |
+| core-s | 5.8, 4.9, 5.7 | 7.6, 8.7 | 5.2, 5.6, 7.1 | 1.5 | 0.35 |
+| **the load,** one run: seconds | 246 | failed | 258 | 100 | 47 |
+| core-s: all; sites; linkers | 5,317; 3,569; 1,202 | | 5,853; 3,745; 1,460 | 3,000 | 1,510 |
+| peak memory; disk, GB | 63; 42.5 | | 79; 42.9 | 50 | |
+
+Rounds fell by 30%, and the load's memory by 20%. A query's CPU time, bytes and median wait did not measurably change, and **the worst p99 is worse**
+in both phases at 5 queries/s. Three runs on a saturated machine cannot tell a regression from variance. Every target but that of no refusals is still missed.
+
+### Where the time goes at 5 queries/s
+
+Run 2, which was chosen beforehand and was the worst: p50 4.7 s and p99 19.4 s. The rows of `derive` and `debit` are omitted.
+
+| typical: the middle fifth | half done | 90% | last | seconds | computing | sending and receiving | waiting for a core | waiting for peers | waiting without a thread | rounds | MB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| admission | | | 0.075 | 0.075 | | | | | | | |
+| load | 0.281 | 0.29 | 0.29 | 0.156 | 0.006 | 0 | 0.021 | 0.039 | 0.09 | 0 | 0 |
+| queue | 0.519 | 0.526 | 0.526 | 0.264 | 0 | 0 | 0 | 0 | 0.264 | 0 | 0 |
+| fetch | 0.782 | 0.789 | 0.789 | 0.262 | 0.004 | 0.002 | 0.026 | 0.06 | 0.17 | 15 | 0.038 |
+| permute | 0.914 | 0.992 | 0.992 | 0.121 | 0.01 | 0 | 0.049 | 0.057 | 0.005 | 5.5 | 0.01 |
+| select | 2.69 | 2.71 | 2.71 | 1.79 | 0.026 | 0.01 | 0.113 | 0.342 | 1.3 | 34.8 | 31.6 |
+| evaluate | 4.7 | 4.7 | 4.7 | 2 | 0.157 | 0.063 | 0.468 | 0.739 | 0.571 | 161 | 158 |
+| release | 4.83 | 4.84 | 4.84 | 0.13 | 0.008 | 0.003 | 0.025 | 0.089 | 0.005 | 21.6 | 0.127 |
+| **all worker phases** | 4.83 | 4.84 | 4.84 | 4.73 | 0.212 | 0.079 | 0.702 | 1.33 | 2.41 | 234 | 189 |
+| answer | | | 4.88 | | | | | | | | |
+
+| slowest 1% | half done | 90% | last | seconds | computing | sending and receiving | waiting for a core | waiting for peers | waiting without a thread | rounds | MB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| admission | | | 0.068 | 0.068 | | | | | | | |
+| load | 6.02 | 6.04 | 6.04 | 0.093 | 0.006 | 0 | 0.012 | 0.019 | 0.057 | 0 | 0 |
+| queue | 10.9 | 10.9 | 10.9 | 4.84 | 0 | 0 | 0 | 0 | 4.84 | 0 | 0 |
+| fetch | 11.5 | 11.5 | 11.5 | 0.61 | 0.006 | 0.002 | 0.06 | 0.139 | 0.402 | 20 | 0.05 |
+| permute | 11.7 | 11.9 | 11.9 | 0.243 | 0.011 | 0 | 0.092 | 0.134 | 0.006 | 0 | 0 |
+| select | 19.8 | 19.8 | 19.8 | 8.06 | 0.054 | 0.016 | 0.194 | 0.661 | 7.13 | 82.5 | 13.1 |
+| evaluate | 21.2 | 21.2 | 21.2 | 1.42 | 0.17 | 0.058 | 0.3 | 0.503 | 0.39 | 234 | 50.8 |
+| release | 21.2 | 21.2 | 21.2 | 0.056 | 0.006 | 0.002 | 0.017 | 0.03 | 0.001 | 15.5 | 0.087 |
+| **all worker phases** | 21.2 | 21.2 | 21.2 | 15.3 | 0.251 | 0.078 | 0.675 | 1.49 | 12.8 | 352 | 63.5 |
+| answer | | | 21.3 | | | | | | | | |
+
+| machine | seconds | computing | kernel | disk wait | stolen | idle | sent MB/s | disk MB/s | cores of the busiest roles |
+|---|---|---|---|---|---|---|---|---|---|
+| until 90% were answered | 0.213 to 42.1 | 83% | 10% | 0% | 0% | 7% | 1760 | 4.75 | aggregator 21.7, site 4.9, control 1.2 |
+| the rest | 42.1 to 45.1 | 76% | 10% | 0% | 0% | 14% | 2080 | 2.11 | aggregator 22.9, site 2.5, control 1 |
+
+The machine was computing, and no worker was slower: each was last for 12 to 21% of the queries. The two slowest queries were light, with 53 and 74 MB,
+and waited for others three times: 5.9 s before their workers started, which no span covers, 4.8 s in `queue`, and 7.1 s in `select` without a thread.
+
+### The load in one epoch
+
+| phase | nodes | half done | 90% | last | seconds a node |
+|---|---|---|---|---|---|
+| site parse | 17 | 33.9 | 66.8 | 71.5 | 38.9 |
+| site commit | 17 | 44 | 78.9 | 85 | 8.72 |
+| shuffler mix, with the sites' encoding | 1 | | | 198 | 113 |
+| shuffler link | 1 | | | 234 | 36.6 |
+| shuffler layout | 1 | | | 246 | 10.5 |
+| in an epoch | 17 | 246 | 246 | 246 | |
+
+| machine | seconds | computing | kernel | disk wait | stolen | idle | sent MB/s | disk MB/s | cores of the busiest roles |
+|---|---|---|---|---|---|---|---|---|---|
+| until 90% of the sites were in an epoch | 0.148 to 246 | 60% | 8% | 4% | 0% | 28% | 276 | 217 | site 14.5, linker 4.9, shuffler 1.1 |
+| until 90% of the sites had committed | 0.148 to 79 | 78% | 6% | 0% | 0% | 17% | 61 | 141 | site 23.5, aggregator 1.9, control 0.3 |
+| mix | 85.2 to 198 | 55% | 9% | 7% | 0% | 28% | 491 | 323 | site 14.5, linker 3.7, shuffler 1.7 |
+| link | 198 to 235 | 59% | 12% | 1% | 0% | 29% | 171 | 86.3 | linker 20.8, site 0.6, shuffler 0.3 |
+| layout | 235 to 246 | 16% | 2% | 0% | 0% | 82% | 85.5 | 126 | shuffler 4.2, site 0.7, aggregator 0.3 |
+
+The single epoch halved the time of linking and of the layout, but the mix now starts only after the largest site, with four times the median site's rows, has committed.
+So the load gained 12 s, and the median site is published after 246 s instead of 137 s.
+
+### What comes next
+
+1. A query's CPU time: workers take 4.6 to 4.9 core-s, sites 0.9 to 1.1, and the others 0.5 to 0.6. Fewer rounds did not shorten a query on one machine.
+   Their gain on slow links is not measured yet.
+2. Give the wait before a worker starts a span, and find why a light query waits 7 s for a thread in `select`.
+3. The load's mix takes 113 s with 28% of the cores idle, and overlaps nothing. At 5,317 core-s, even full cores would need 166 s, so the sites' 3,569 core-s must fall too.
+4. Alternate with 8c8a7a25 on one machine to decide whether the p99 regressed. Each cluster needs more than 42 GB of free disk while it loads.
