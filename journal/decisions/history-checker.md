@@ -192,6 +192,12 @@ On a saturated processor, workers miss each other's 1.5 s timeout, queries rerun
 47 of 345 in a run beside a load average of 130 on 32 cores.
 [Performance](../../docs/reference/performance.md) has the waits of the standard load while a node fails.
 
+## After leased tasks, one evaluation and the new mix rule
+
+Seed 5101 at cccf53cf, with all kinds of fault: 48 faults, 19 epochs, 156 batches, 672 results and 601 retries, and no violation.
+It ran beside the full test run, at a load average of up to 138, and 361 of its 729 queries were refused, 265 of them in bursts.
+No run on an idle machine shows how many of those refusals are the scheduler's.
+
 ## Seeds that failed
 
 Run these again after a change to the code that they name.

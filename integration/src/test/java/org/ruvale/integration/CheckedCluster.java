@@ -36,6 +36,7 @@ final class CheckedCluster implements AutoCloseable {
             cluster.directory,
             cluster.local.getNetwork().sites(),
             cluster.local.getNetwork().dictionary());
+    oracle.limitToOneThread();
     researcher = cluster.createProject("checked", new BigDecimal("1e20"));
   }
 

@@ -42,6 +42,14 @@ public final class Oracle implements AutoCloseable {
   }
 
   /**
+   * Runs each statement on one thread. DuckDB 2.0.0 can fail when it combines the hash tables of
+   * several; see journal/bugs/verification/duckdb-parallel-aggregate.md.
+   */
+  public void limitToOneThread() {
+    database.executeSql("SET threads = 1");
+  }
+
+  /**
    * Sets the order in which a site has stored its rows, for the batches that are added from now on.
    *
    * @param file CSV with the {@code record_id} of each row, from the site's first, and optionally
