@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.ruvale.client.QueryOptions;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.config.Role;
 import org.ruvale.node.TaskGroup;
@@ -54,8 +56,11 @@ class LongHistoryTest {
           .mapToObj(LongHistoryTest::createEpisodeQuery)
           .forEach(queries::add);
 
+      // On a busy machine, the gateway expects these to exceed the default timeout, and refuses
+      // them.
+      var options = QueryOptions.DEFAULT.withEpoch(epoch).withTimeout(Duration.ofMinutes(15));
       var results =
-          TaskGroup.mapConcurrently(queries, queries.size(), x -> checked.checkQuery(x, epoch));
+          TaskGroup.mapConcurrently(queries, queries.size(), x -> checked.checkQuery(x, options));
 
       assertThat(results).allMatch(result -> CheckedCluster.countReleasedCells(result) > 0);
       assertThat(workers).allMatch(worker -> worker.findProcess().isPresent());
