@@ -7,6 +7,8 @@ import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -37,6 +39,19 @@ class FirstEpochTest {
         var shuffler = new NodeConnection(cluster.local, Role.SHUFFLER);
         var input = new PipedInputStream();
         TaskGroup tasks = new TaskGroup()) {
+      // A site refuses uploads until its first start has ended, and a pipe cannot be sent again.
+      for (String replica : List.of("slow-1", "slow-2")) {
+        Path marker =
+            cluster
+                .local
+                .getNode(replica)
+                .getDirectory()
+                .path()
+                .resolve("data/segments/site-initialized");
+        TestCluster.waitUntil("the first start of " + replica, TIMEOUT, () -> Files.exists(marker));
+      }
+      commitFile(
+          cluster, "slow", BodyPublishers.ofString(FILE.lines().findFirst().orElseThrow() + "\n"));
       Future<JsonNode> slowUpload;
       try (var output = new PipedOutputStream(input)) {
         output.write(FILE.getBytes(UTF_8));
