@@ -27,6 +27,7 @@
     <module>libraries/schema</module>
     <module>libraries/sharing</module>
     <module>libraries/storage</module>
+    <module>libraries/transport</module>
     <module>roles/aggregator</module>
     <module>roles/control</module>
     <module>roles/gateway</module>

@@ -42,6 +42,11 @@
     </dependency>
     <dependency>
       <groupId>org.ruvale</groupId>
+      <artifactId>ruvale-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.ruvale</groupId>
       <artifactId>ruvale-circuit</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -45,7 +45,8 @@ class ArchitectureTest {
 
   @Test
   void onlySitesAndAggregatorsHandleShares() {
-    checkUsers("mpc", "circuit", "site", "aggregator", "verification");
+    checkUsers("mpc", "circuit", "transport", "site", "aggregator", "verification");
+    checkUsers("transport", "aggregator");
     checkUsers("sharing", "site", "aggregator", "verification");
     checkUsers("circuit", "site", "aggregator", "verification");
   }

@@ -31,10 +31,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.ruvale.aggregator.link.LinkNetwork;
-import org.ruvale.aggregator.link.PeerStream;
-import org.ruvale.aggregator.link.SessionFailure;
-import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.provision.NetworkEditor;
@@ -42,6 +38,10 @@ import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.security.TlsIdentity;
+import org.ruvale.transport.LinkNetwork;
+import org.ruvale.transport.PeerStream;
+import org.ruvale.transport.SessionFailure;
+import org.ruvale.transport.SessionLinks;
 import org.ruvale.wire.AggregatorFailure.Kind;
 
 /** Two workers' party links, over real sockets in one process. */

@@ -13,7 +13,6 @@ import org.ruvale.aggregator.column.RowShareStore;
 import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.layout.LayoutCache;
 import org.ruvale.aggregator.layout.Shard;
-import org.ruvale.aggregator.link.LinkNetwork;
 import org.ruvale.aggregator.schedule.Scheduler;
 import org.ruvale.aggregator.session.CachePolicy;
 import org.ruvale.aggregator.session.ContributionSource;
@@ -39,6 +38,7 @@ import org.ruvale.layout.ShufflerFileClient;
 import org.ruvale.node.NodeContext;
 import org.ruvale.node.RoleServer;
 import org.ruvale.scheduling.TaskPlacement;
+import org.ruvale.transport.LinkNetwork;
 
 /** One worker of an aggregator operator. Its state is its keys, caches, and standby shares. */
 public final class AggregatorNode implements RoleServer {

@@ -14,10 +14,10 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Semaphore;
 import org.ruvale.aggregator.column.ShareCall.ColumnRange;
-import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.node.NodeContext;
+import org.ruvale.transport.SessionFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
 import org.ruvale.wire.ControlWatermark;
 

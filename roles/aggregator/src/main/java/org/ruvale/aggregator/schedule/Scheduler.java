@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.ruvale.aggregator.AggregatorSettings;
-import org.ruvale.aggregator.link.LinkDelays;
-import org.ruvale.aggregator.link.SessionFailure;
-import org.ruvale.aggregator.link.SessionLinks;
+import org.ruvale.transport.LinkDelays;
+import org.ruvale.transport.SessionFailure;
+import org.ruvale.transport.SessionLinks;
 import org.ruvale.wire.AggregatorFailure.Kind;
 
 /**

@@ -6,12 +6,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
+import org.ruvale.transport.SessionFailure;
 import org.ruvale.wire.AggregatorTriple;
 
 /**

@@ -7,15 +7,15 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.aggregator.link.SessionLinks;
-import org.ruvale.aggregator.link.TracedLink;
-import org.ruvale.aggregator.link.TripleLink;
 import org.ruvale.aggregator.schedule.FairQueue;
 import org.ruvale.aggregator.schedule.PrioritySemaphore;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.trace.Activity;
 import org.ruvale.trace.Trace;
+import org.ruvale.transport.SessionLinks;
+import org.ruvale.transport.TracedLink;
+import org.ruvale.transport.TripleLink;
 
 /**
  * Runs a session's protocols, each on a lane and a platform thread of its own. The three workers

@@ -2,8 +2,8 @@ package org.ruvale.aggregator.session;
 
 import java.util.BitSet;
 import java.util.List;
-import org.ruvale.aggregator.link.PeerStream;
-import org.ruvale.aggregator.link.SessionFailure;
+import org.ruvale.transport.PeerStream;
+import org.ruvale.transport.SessionFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
 
 /** Checks that the sums of an attempt count each chunk of the layout exactly once. */

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.controlclient.Budget;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.ControlException;
@@ -13,6 +12,7 @@ import org.ruvale.controlclient.LedgerJournal;
 import org.ruvale.controlclient.QueryId;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.node.Failpoints;
+import org.ruvale.transport.SessionFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
 import org.ruvale.wire.ControlQuery;
 

@@ -8,10 +8,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.schedule.PrioritySemaphore;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.tally.UnitPlanes;
+import org.ruvale.transport.SessionFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
 
 /**

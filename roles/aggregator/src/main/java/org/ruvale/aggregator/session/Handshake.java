@@ -8,10 +8,10 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.ruvale.aggregator.link.SessionFailure;
-import org.ruvale.aggregator.link.TripleLink;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Peer;
+import org.ruvale.transport.SessionFailure;
+import org.ruvale.transport.TripleLink;
 import org.ruvale.wire.AggregatorFailure.Kind;
 import org.ruvale.wire.AggregatorHello;
 

@@ -13,9 +13,9 @@ import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.RowShareStore;
 import org.ruvale.aggregator.column.ShareRequest;
 import org.ruvale.aggregator.column.SiteContribution;
-import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.Peer;
+import org.ruvale.transport.SessionFailure;
 import org.ruvale.wire.AggregatorFailure;
 import org.ruvale.wire.ControlWatermark;
 

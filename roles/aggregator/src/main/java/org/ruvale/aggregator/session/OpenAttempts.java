@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import org.ruvale.aggregator.link.SessionFailure;
+import org.ruvale.transport.SessionFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
 
 /** The attempts whose gateways have a call to this worker. Thread-safe. */

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.ruvale.aggregator.link.PeerStream;
-import org.ruvale.aggregator.link.SessionFailure;
+import org.ruvale.transport.PeerStream;
+import org.ruvale.transport.SessionFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
 
 /** This operator's additive shares, modulo 2^64, of the sums over some persons. Thread-safe. */

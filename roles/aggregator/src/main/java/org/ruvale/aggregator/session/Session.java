@@ -1,6 +1,6 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.aggregator.link.SessionLinks;
+import org.ruvale.transport.SessionLinks;
 
 /**
  * The links and the clock of one lease or release. Its steps run on a virtual thread, which hands

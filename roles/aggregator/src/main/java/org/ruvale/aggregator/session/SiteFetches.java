@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
-import org.ruvale.aggregator.link.SessionFailure;
+import org.ruvale.transport.SessionFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
 import org.ruvale.wire.ControlWatermark;
 

@@ -3,7 +3,7 @@ package org.ruvale.aggregator.session;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
-import org.ruvale.aggregator.link.PeerStream;
+import org.ruvale.transport.PeerStream;
 
 /**
  * A release's streams between the workers of one operator.

@@ -7,12 +7,12 @@ import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.aggregator.link.SessionLinks;
-import org.ruvale.aggregator.link.TripleLink;
 import org.ruvale.mpc.party.Link;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
+import org.ruvale.transport.SessionLinks;
+import org.ruvale.transport.TripleLink;
 
 /**
  * A session's connection with the other two workers of its triple, under fresh pairwise keys. Only

@@ -5,10 +5,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 import org.ruvale.aggregator.column.RowShareStore;
 import org.ruvale.aggregator.column.SliceShareCache;
-import org.ruvale.aggregator.link.LinkNetwork;
-import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.schedule.Scheduler;
 import org.ruvale.mpc.party.CorruptShareException;
+import org.ruvale.transport.LinkNetwork;
+import org.ruvale.transport.SessionFailure;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

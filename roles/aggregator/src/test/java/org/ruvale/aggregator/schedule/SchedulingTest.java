@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.aggregator.AggregatorSettings;
-import org.ruvale.aggregator.link.LinkDelays;
+import org.ruvale.transport.LinkDelays;
 
 @Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SchedulingTest {

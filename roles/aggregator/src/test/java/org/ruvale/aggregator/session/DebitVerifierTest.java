@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.ruvale.aggregator.link.SessionFailure;
+import org.ruvale.transport.SessionFailure;
 
 class DebitVerifierTest {
   @Test

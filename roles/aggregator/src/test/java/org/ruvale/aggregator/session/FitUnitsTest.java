@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
-import org.ruvale.aggregator.link.SessionFailure;
+import org.ruvale.transport.SessionFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
 
 class FitUnitsTest {

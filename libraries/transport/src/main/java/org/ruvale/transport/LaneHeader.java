@@ -1,4 +1,4 @@
-package org.ruvale.aggregator.link;
+package org.ruvale.transport;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;

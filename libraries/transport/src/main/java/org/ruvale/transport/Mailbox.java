@@ -1,4 +1,4 @@
-package org.ruvale.aggregator.link;
+package org.ruvale.transport;
 
 import com.google.common.base.Ticker;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package org.ruvale.aggregator.link;
+package org.ruvale.transport;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,4 +1,4 @@
-package org.ruvale.aggregator.link;
+package org.ruvale.transport;
 
 import static java.util.Objects.requireNonNull;
 

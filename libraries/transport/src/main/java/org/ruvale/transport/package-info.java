@@ -1,2 +1,2 @@
 /** Mutual-TLS connections between workers, multiplexed into one byte stream for each chunk. */
-package org.ruvale.aggregator.link;
+package org.ruvale.transport;

@@ -1,4 +1,4 @@
-package org.ruvale.aggregator.link;
+package org.ruvale.transport;
 
 import org.ruvale.wire.AggregatorFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
