@@ -177,7 +177,7 @@ public final class JvmOptions {
                   // Else each caller compiles these again, and is slow until it has.
                   "-XX:CompileCommand=dontinline,org.ruvale.mpc.party.Prg::*",
                   "-XX:CompileCommand=dontinline,org.ruvale.mpc.circuit.PlanePool::*",
-                  "-XX:CompileCommand=dontinline,org.ruvale.transport.PeerStream::*",
+                  "-XX:CompileCommand=dontinline,org.ruvale.transport.TlsPeerStream::*",
                   "-XX:CompileCommand=dontinline,org.ruvale.aggregator.layout.StagingIndex::*",
                   "-XX:CompileCommand=dontinline,org.ruvale.aggregator.layout.BitTransposer::*",
                   // Load reports must not wait behind the sites' shares.

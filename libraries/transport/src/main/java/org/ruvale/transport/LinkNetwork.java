@@ -94,7 +94,7 @@ public final class LinkNetwork implements AutoCloseable {
     if (!mailbox.open(peers.stream().map(NodeDescriptor::name).toList())) {
       throw new SessionFailure(AggregatorFailure.Kind.TRANSIENT, "the session id was used before");
     }
-    return new SessionLinks(sessionId, mailbox, links, sentBytes);
+    return new TlsSessionLinks(sessionId, mailbox, links, sentBytes);
   }
 
   /** Returns the longest delays of the links to workers that {@code ownOperator} does not run. */
