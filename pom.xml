@@ -14,6 +14,7 @@
     <module>libraries/disclosure</module>
     <module>libraries/dummy-data</module>
     <module>libraries/encoding</module>
+    <module>libraries/engine</module>
     <module>libraries/estimation</module>
     <module>libraries/language</module>
     <module>libraries/layout</module>

@@ -17,37 +17,12 @@
     </dependency>
     <dependency>
       <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-estimation</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-scheduling</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-layout</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-sharing</artifactId>
+      <artifactId>ruvale-engine</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.ruvale</groupId>
       <artifactId>ruvale-storage</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-transport</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-circuit</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -45,15 +45,16 @@ class ArchitectureTest {
 
   @Test
   void onlySitesAndAggregatorsHandleShares() {
-    checkUsers("mpc", "circuit", "transport", "site", "aggregator", "verification");
-    checkUsers("transport", "aggregator");
-    checkUsers("sharing", "site", "aggregator", "verification");
-    checkUsers("circuit", "site", "aggregator", "verification");
+    checkUsers("engine", "aggregator", "verification");
+    checkUsers("mpc", "circuit", "transport", "site", "aggregator", "engine", "verification");
+    checkUsers("transport", "aggregator", "engine");
+    checkUsers("sharing", "site", "aggregator", "engine", "verification");
+    checkUsers("circuit", "site", "aggregator", "engine", "verification");
   }
 
   @Test
   void onlyShufflersAndAggregatorsReadLayouts() {
-    checkUsers("layout", "shuffler", "aggregator", "verification");
+    checkUsers("layout", "shuffler", "aggregator", "engine", "verification");
   }
 
   @Test
@@ -81,7 +82,7 @@ class ArchitectureTest {
         .resideInAnyPackage(listPackages("verification.oracle"))
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(listPackages("query", "circuit", "mpc", "site", "aggregator"))
+        .resideInAnyPackage(listPackages("query", "circuit", "mpc", "site", "aggregator", "engine"))
         .check(CLASSES);
   }
 
@@ -93,7 +94,8 @@ class ArchitectureTest {
   @Test
   void sitesAndAggregatorsSeeNoMeasureOrResult() {
     checkQueryPackages("site", "plan", "expression", "schema");
-    checkQueryPackages("aggregator", "plan", "expression", "schema", "fit");
+    checkQueryPackages("aggregator", "plan", "expression", "schema");
+    checkQueryPackages("engine", "plan", "expression", "schema", "fit");
   }
 
   @Test

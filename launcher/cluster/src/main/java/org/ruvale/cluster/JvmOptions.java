@@ -178,8 +178,8 @@ public final class JvmOptions {
                   "-XX:CompileCommand=dontinline,org.ruvale.mpc.party.Prg::*",
                   "-XX:CompileCommand=dontinline,org.ruvale.mpc.circuit.PlanePool::*",
                   "-XX:CompileCommand=dontinline,org.ruvale.transport.TlsPeerStream::*",
-                  "-XX:CompileCommand=dontinline,org.ruvale.aggregator.layout.StagingIndex::*",
-                  "-XX:CompileCommand=dontinline,org.ruvale.aggregator.layout.BitTransposer::*",
+                  "-XX:CompileCommand=dontinline,org.ruvale.engine.layout.StagingIndex::*",
+                  "-XX:CompileCommand=dontinline,org.ruvale.engine.layout.BitTransposer::*",
                   // Load reports must not wait behind the sites' shares.
                   "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=8",
                   "-XX:+UnlockExperimentalVMOptions",

@@ -10,11 +10,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.ruvale.admission.AdmittedPlans;
 import org.ruvale.aggregator.column.RowShareStore;
-import org.ruvale.aggregator.column.SliceShareCache;
-import org.ruvale.aggregator.layout.LayoutCache;
-import org.ruvale.aggregator.layout.Shard;
-import org.ruvale.aggregator.schedule.Scheduler;
-import org.ruvale.aggregator.session.CachePolicy;
 import org.ruvale.aggregator.session.ContributionSource;
 import org.ruvale.aggregator.session.DebitVerifier;
 import org.ruvale.aggregator.session.LiveContributions;
@@ -22,9 +17,8 @@ import org.ruvale.aggregator.session.OpenAttempts;
 import org.ruvale.aggregator.session.QueryLoader;
 import org.ruvale.aggregator.session.RowClient;
 import org.ruvale.aggregator.session.RowService;
+import org.ruvale.aggregator.session.RowSources;
 import org.ruvale.aggregator.session.SessionService;
-import org.ruvale.aggregator.session.Worker;
-import org.ruvale.aggregator.session.WorkerLoad;
 import org.ruvale.aggregator.standby.StandbyContributions;
 import org.ruvale.aggregator.standby.StandbyServices;
 import org.ruvale.aggregator.standby.StandbyStore;
@@ -33,6 +27,13 @@ import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.LedgerJournal;
+import org.ruvale.engine.CachePolicy;
+import org.ruvale.engine.Worker;
+import org.ruvale.engine.WorkerLoad;
+import org.ruvale.engine.column.SliceShareCache;
+import org.ruvale.engine.layout.LayoutCache;
+import org.ruvale.engine.layout.Shard;
+import org.ruvale.engine.schedule.Scheduler;
 import org.ruvale.layout.LayoutReader;
 import org.ruvale.layout.ShufflerFileClient;
 import org.ruvale.node.NodeContext;
@@ -51,6 +52,8 @@ public final class AggregatorNode implements RoleServer {
   private final CacheEvictor evictor;
   private final StandbyStore standby;
   private final LedgerJournal debits;
+  private final QueryLoader queryLoader;
+  private final RowSources rowSources;
   private final Worker worker;
   private final WarmUp warmUp = new WarmUp();
   private final ExecutorService computeThreads =
@@ -107,18 +110,27 @@ public final class AggregatorNode implements RoleServer {
     standby = new StandbyStore(context, control);
     debits = LedgerJournal.create(context, control);
 
-    worker =
-        new Worker(
-            context.self().name(),
-            network,
-            new QueryLoader(context, control, layouts),
-            new Scheduler(
-                settings, context.ticker(), () -> network.getDelays(context.self().organization())),
+    queryLoader = new QueryLoader(context, control, layouts);
+    rowSources =
+        new RowSources(
             new ContributionSource(
                 new LiveContributions(rowShares),
                 new StandbyContributions(context, standby, computeThreads)),
             rowShares,
-            new RowClient(context),
+            new RowClient(context));
+    worker =
+        new Worker(
+            context.self(),
+            context::network,
+            network::openSession,
+            queryLoader,
+            new Scheduler(
+                new Scheduler.Limits(
+                    AggregatorSettings.computeHeapBytes(settings.queryMemoryPercent()),
+                    settings.maxConcurrentBatches(),
+                    settings.maxQueuedQueries()),
+                context.ticker(),
+                () -> network.getDelays(context.self().organization())),
             sliceShares,
             new CachePolicy(),
             new WorkerLoad(),
@@ -134,7 +146,7 @@ public final class AggregatorNode implements RoleServer {
     context
         .rpcServer()
         .register(
-            new SessionService(context, worker, attempts, this::isReady),
+            new SessionService(context, worker, queryLoader, rowSources, attempts, this::isReady),
             SessionService.createAccessPolicy());
     context
         .rpcServer()

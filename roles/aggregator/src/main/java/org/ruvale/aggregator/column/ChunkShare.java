@@ -1,7 +1,7 @@
 package org.ruvale.aggregator.column;
 
 import com.google.protobuf.ByteString;
-import org.ruvale.aggregator.layout.PlaneView;
+import org.ruvale.engine.layout.PlaneView;
 import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.sharing.ColumnSharing;
 

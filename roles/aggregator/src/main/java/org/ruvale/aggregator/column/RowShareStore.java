@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.ruvale.aggregator.column.ShareCall.ColumnRange;
+import org.ruvale.engine.column.Column;
+import org.ruvale.engine.column.ColumnAdmission;
 import org.ruvale.node.NodeContext;
 import org.ruvale.sharing.ColumnSharing;
 import org.ruvale.wire.ControlWatermark;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.controlclient.AdmissionTickets;
+import org.ruvale.engine.column.Column;
 import org.ruvale.node.Failpoints;
 import org.ruvale.sharing.ColumnSharing;
 import org.ruvale.sharing.MaskStreams;

@@ -1,6 +1,7 @@
 package org.ruvale.aggregator.column;
 
 import java.util.List;
+import org.ruvale.engine.column.Column;
 import org.ruvale.wire.AggregatorEvaluateRequest;
 import org.ruvale.wire.ControlWatermark;
 

@@ -5,8 +5,9 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import org.ruvale.aggregator.layout.PlaneView;
-import org.ruvale.aggregator.layout.SourceChunk;
+import org.ruvale.engine.column.Column;
+import org.ruvale.engine.layout.PlaneView;
+import org.ruvale.engine.layout.SourceChunk;
 
 /**
  * One site's shares, in row order, of every row below its watermark.

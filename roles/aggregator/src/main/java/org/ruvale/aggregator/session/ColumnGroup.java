@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.ruvale.aggregator.column.Column;
-import org.ruvale.aggregator.layout.Slice;
+import org.ruvale.engine.InputPlan;
+import org.ruvale.engine.LeasedChunks;
+import org.ruvale.engine.column.Column;
+import org.ruvale.engine.layout.Slice;
 
 /**
  * Columns that the same slices lack, and that therefore share the passes of a permutation.

@@ -3,8 +3,12 @@ package org.ruvale.aggregator.session;
 import static java.util.Objects.requireNonNullElseGet;
 
 import java.util.List;
-import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.standby.StandbyContributions;
+import org.ruvale.engine.InputPlan;
+import org.ruvale.engine.LeasedChunks;
+import org.ruvale.engine.TaskFutures;
+import org.ruvale.engine.TripleChannel;
+import org.ruvale.engine.column.Column;
 import org.ruvale.wire.ControlWatermark;
 
 /** Fetches the sites' 2-of-2 shares in row order, with standby shares as the fallback. */

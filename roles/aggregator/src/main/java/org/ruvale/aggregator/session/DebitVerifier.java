@@ -10,6 +10,8 @@ import org.ruvale.controlclient.ControlException;
 import org.ruvale.controlclient.EpochNumber;
 import org.ruvale.controlclient.LedgerJournal;
 import org.ruvale.controlclient.QueryId;
+import org.ruvale.engine.DebitSource;
+import org.ruvale.engine.LoadedQuery;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.node.Failpoints;
 import org.ruvale.transport.SessionFailure;
@@ -17,14 +19,16 @@ import org.ruvale.wire.AggregatorFailure.Kind;
 import org.ruvale.wire.ControlQuery;
 
 /** Checks a query's debit, before a worker opens anything or computes an output share. */
-public record DebitVerifier(String workerName, ControlClient control, LedgerJournal debits) {
+public record DebitVerifier(String workerName, ControlClient control, LedgerJournal debits)
+    implements DebitSource {
   private static final Duration JOURNAL_TIMEOUT = Duration.ofSeconds(10);
 
   /**
    * Returns the ledger entry, once a linearizable read has shown the debit of exactly {@code
    * query}.
    */
-  ControlQuery verifyDebit(LoadedQuery query) {
+  @Override
+  public ControlQuery verifyDebit(LoadedQuery query) {
     ControlQuery debit;
     try {
       debit =

@@ -1,8 +1,8 @@
 package org.ruvale.aggregator.session;
 
 import java.util.List;
-import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
+import org.ruvale.engine.column.Column;
 
 /**
  * This operator's 2-of-2 shares of a lease's missing columns. Each site is in one of the two lists.

@@ -3,8 +3,8 @@ package org.ruvale.aggregator.session;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
-import org.ruvale.aggregator.column.Column;
-import org.ruvale.aggregator.layout.StagedRows;
+import org.ruvale.engine.column.Column;
+import org.ruvale.engine.layout.StagedRows;
 
 /**
  * A site's shares as its row owner has sent them.

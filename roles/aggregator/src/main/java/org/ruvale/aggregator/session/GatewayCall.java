@@ -6,10 +6,11 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.ruvale.engine.GatewayLink;
 import org.ruvale.wire.AggregatorEvent;
 
 /** The worker's end of one {@code Evaluate} call. Thread-safe. */
-final class GatewayCall {
+final class GatewayCall implements GatewayLink {
   /** An attempt holds memory, so a paused gateway must not keep it for long. */
   static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(10);
 
@@ -24,13 +25,13 @@ final class GatewayCall {
     this.heartbeatTimeout = heartbeatTimeout;
   }
 
-  /** Completes at the call's end, with whether the gateway has closed it normally. */
-  CompletableFuture<Boolean> getEnd() {
+  @Override
+  public CompletableFuture<Boolean> getEnd() {
     return end;
   }
 
-  /** Drops the event if the call has ended. */
-  synchronized void sendEvent(long id, AggregatorEvent.Builder event) {
+  @Override
+  public synchronized void sendEvent(long id, AggregatorEvent.Builder event) {
     if (!isClosed) {
       events.onNext(event.setId(id).build());
     }

@@ -8,24 +8,26 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import org.ruvale.engine.Assignment;
 import org.ruvale.transport.SessionFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
 
 /** The attempts whose gateways have a call to this worker. Thread-safe. */
 public final class OpenAttempts {
-  private final Map<Long, CompletableFuture<QueryAttempt>> attemptsById = new ConcurrentHashMap<>();
+  private final Map<Long, CompletableFuture<AttemptShares>> attemptsById =
+      new ConcurrentHashMap<>();
 
-  /** Adds {@code attempt} until its call ends. */
-  void addAttempt(long id, QueryAttempt attempt) {
-    CompletableFuture<QueryAttempt> entry =
+  /** Adds {@code attempt} until {@code call} ends. */
+  void addAttempt(long id, AttemptShares attempt, GatewayCall call) {
+    CompletableFuture<AttemptShares> entry =
         attemptsById.computeIfAbsent(id, _ -> new CompletableFuture<>());
     Assignment.checkRequest(entry.complete(attempt), "the attempt id is in use");
-    var _ = attempt.getCall().getEnd().thenRun(() -> attemptsById.remove(id, entry));
+    var _ = call.getEnd().thenRun(() -> attemptsById.remove(id, entry));
   }
 
   /** Waits for an attempt, since another worker's request can arrive before the gateway's. */
-  QueryAttempt awaitAttempt(long id) {
-    CompletableFuture<QueryAttempt> entry =
+  AttemptShares awaitAttempt(long id) {
+    CompletableFuture<AttemptShares> entry =
         attemptsById.computeIfAbsent(id, _ -> new CompletableFuture<>());
     try {
       return requireNonNull(

@@ -5,13 +5,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.ruvale.aggregator.layout.Permutation;
-import org.ruvale.aggregator.layout.Slice;
-import org.ruvale.aggregator.layout.SourceChunk;
-import org.ruvale.aggregator.layout.StagedRows;
+import org.ruvale.engine.ShareSource;
+import org.ruvale.engine.layout.Permutation;
+import org.ruvale.engine.layout.Slice;
+import org.ruvale.engine.layout.SourceChunk;
+import org.ruvale.engine.layout.StagedRows;
 
 /** This operator's 2-of-2 shares of the missing columns, on their way into layout order. */
-final class PermutedShares {
+final class PermutedShares implements ShareSource.StagedShares {
   private record Group(ColumnGroup columns, Set<Slice> slices, Permutation permutation) {}
 
   private final List<Group> groups = new ArrayList<>();
@@ -36,7 +37,8 @@ final class PermutedShares {
   }
 
   /** Runs the second pass for one slice, and returns the planes of each held column it lacks. */
-  Map<Integer, List<long[]>> takePlanes(Slice slice) {
+  @Override
+  public Map<Integer, List<long[]>> takePlanes(Slice slice) {
     Map<Integer, List<long[]>> planesByColumn = new HashMap<>();
     for (Group group : groups) {
       if (group.slices().contains(slice)) {

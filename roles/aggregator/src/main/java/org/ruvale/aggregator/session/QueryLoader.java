@@ -9,15 +9,18 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.ruvale.admission.AdmittedPlans;
-import org.ruvale.aggregator.layout.LayoutCache;
-import org.ruvale.aggregator.layout.Shard;
-import org.ruvale.aggregator.layout.ShardLayout;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.ControlException;
 import org.ruvale.controlclient.EpochNumber;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.controlclient.SitePolicies;
+import org.ruvale.engine.ChunkSource;
+import org.ruvale.engine.LeasedChunks;
+import org.ruvale.engine.LoadedQuery;
+import org.ruvale.engine.layout.LayoutCache;
+import org.ruvale.engine.layout.Shard;
+import org.ruvale.engine.layout.ShardLayout;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.node.NodeContext;
 import org.ruvale.query.CompiledQuery;
@@ -30,7 +33,8 @@ import org.ruvale.wire.AggregatorLease;
 import org.ruvale.wire.ControlEpoch;
 
 /** Loads a query and its leases. It trusts the gateway for nothing but the query text. */
-public record QueryLoader(NodeContext context, ControlClient control, LayoutCache layouts) {
+public record QueryLoader(NodeContext context, ControlClient control, LayoutCache layouts)
+    implements ChunkSource {
   LoadedQuery loadQuery(AggregatorEvaluateRequest request) {
     NetworkConfig network = context.network();
     Optional<String> differentColumn =
@@ -66,7 +70,8 @@ public record QueryLoader(NodeContext context, ControlClient control, LayoutCach
     return LoadedQuery.create(request, query, epoch, network, partyIndex);
   }
 
-  LeasedChunks loadChunks(LoadedQuery query, AggregatorLease lease, SessionLinks links) {
+  @Override
+  public LeasedChunks loadChunks(LoadedQuery query, AggregatorLease lease, SessionLinks links) {
     Shard home = new Shard(BitSet.valueOf(lease.getHomeTasks().toByteArray()));
     ShardLayout layout = loadShard(query.epoch(), home, links);
     if (layout.layout().getPersonCount() > query.plan().maxPersonCount()) {

@@ -5,9 +5,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.config.NodeDescriptor;
+import org.ruvale.engine.LeasedChunks;
+import org.ruvale.engine.Session;
+import org.ruvale.engine.TaskFutures;
+import org.ruvale.engine.column.Column;
 import org.ruvale.wire.ControlWatermark;
 
 /**
@@ -15,7 +18,11 @@ import org.ruvale.wire.ControlWatermark;
  * site for all of its rows, and forwards to each lease only the rows of the slices that it lacks.
  */
 record RowExchange(
-    Session session, SessionFetches fetches, LeasedChunks leased, List<NodeDescriptor> owners) {
+    Session session,
+    RowClient client,
+    SessionFetches fetches,
+    LeasedChunks leased,
+    List<NodeDescriptor> owners) {
   record Requests(
       Map<ControlWatermark, CompletableFuture<SiteContribution>> ownSites,
       CompletableFuture<List<ForwardedSite>> forwardedSites) {}
@@ -23,7 +30,7 @@ record RowExchange(
   /** Starts to get {@code columns}, which are those of {@code groups}, from {@code sites}. */
   Requests requestRows(
       List<ControlWatermark> sites, List<Column> columns, List<ColumnGroup> groups) {
-    RowClient client = session.worker().rowClient();
+
     Map<ControlWatermark, CompletableFuture<SiteContribution>> ownSites = new HashMap<>();
     List<CompletableFuture<List<ForwardedSite>>> forwarded = new ArrayList<>();
     client

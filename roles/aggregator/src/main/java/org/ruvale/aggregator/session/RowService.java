@@ -17,11 +17,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
-import org.ruvale.aggregator.layout.SliceRows;
-import org.ruvale.aggregator.layout.StagedRows;
 import org.ruvale.controlclient.NetworkState;
+import org.ruvale.engine.LoadedQuery;
+import org.ruvale.engine.Worker;
+import org.ruvale.engine.column.Column;
+import org.ruvale.engine.layout.SliceRows;
+import org.ruvale.engine.layout.StagedRows;
 import org.ruvale.node.Failpoints;
 import org.ruvale.node.NodeContext;
 import org.ruvale.rpc.AccessPolicy;
@@ -103,11 +105,11 @@ public final class RowService extends AggregatorRowServiceGrpc.AggregatorRowServ
         observer,
         worker.computeThreads(),
         sink -> {
-          QueryAttempt attempt = attempts.awaitAttempt(request.getAttemptId());
+          AttemptShares attempt = attempts.awaitAttempt(request.getAttemptId());
           for (AggregatorPutRowsRequest.Entry entry : request.getEntriesList()) {
             int site = context.network().getSitePosition(entry.getKey().getSite());
             SliceRows rows = SliceRows.decodeRows(site, entry.getIndexesList());
-            attempt.getSliceRows().put(entry.getKey(), rows);
+            attempt.sliceRows().put(entry.getKey(), rows);
             sliceRows.put(entry.getKey(), rows);
           }
           sink.accept(AggregatorPutRowsResponse.getDefaultInstance());
@@ -115,8 +117,8 @@ public final class RowService extends AggregatorRowServiceGrpc.AggregatorRowServ
   }
 
   private void sendRows(AggregatorRowRequest request, Consumer<AggregatorRowResponse> sink) {
-    QueryAttempt attempt = attempts.awaitAttempt(request.getAttemptId());
-    LoadedQuery query = attempt.getQuery().join();
+    AttemptShares attempt = attempts.awaitAttempt(request.getAttemptId());
+    LoadedQuery query = attempt.query().join();
     if (!request.getQueryDigest().equals(query.digest())) {
       throw new SessionFailure(Kind.TRANSIENT, "Two triples derive different plans or epochs");
     }
@@ -126,9 +128,9 @@ public final class RowService extends AggregatorRowServiceGrpc.AggregatorRowServ
             .toList();
     List<Column> columns =
         request.getGroupsList().stream().flatMap(x -> listColumns(query, x).stream()).toList();
-    SessionFetches fetches = attempt.getFetches().join();
+    SessionFetches fetches = attempt.fetches().join();
     var _ = fetches.fetchColumns(sites, columns);
-    AggregatorUnknownRows unknown = retainSliceRows(request, attempt.getSliceRows());
+    AggregatorUnknownRows unknown = retainSliceRows(request, attempt.sliceRows());
     if (unknown.getKeysCount() > 0) {
       sink.accept(AggregatorRowResponse.newBuilder().setUnknownRows(unknown).build());
       return;
@@ -139,7 +141,7 @@ public final class RowService extends AggregatorRowServiceGrpc.AggregatorRowServ
         List<Column> groupColumns = listColumns(query, group);
         var shares = new SiteContribution(position, fetches.awaitIntactChunks(site, groupColumns));
         List<SliceRows> slices =
-            listKeys(group, site.getSite()).stream().map(attempt.getSliceRows()::get).toList();
+            listKeys(group, site.getSite()).stream().map(attempt.sliceRows()::get).toList();
         StagedRows staged =
             StagedRows.stageRows(
                 position,

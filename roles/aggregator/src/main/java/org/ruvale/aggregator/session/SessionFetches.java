@@ -13,9 +13,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.ruvale.aggregator.column.ChunkShare;
-import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.RowShareStore;
 import org.ruvale.aggregator.column.ShareRequest;
+import org.ruvale.engine.LoadedQuery;
+import org.ruvale.engine.TaskFutures;
+import org.ruvale.engine.column.Column;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.wire.ControlWatermark;
 

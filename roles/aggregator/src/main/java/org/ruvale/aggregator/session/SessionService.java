@@ -4,14 +4,20 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.config.Role;
+import org.ruvale.engine.Assignment;
+import org.ruvale.engine.LoadedQuery;
+import org.ruvale.engine.QueryAttempt;
+import org.ruvale.engine.Worker;
+import org.ruvale.engine.column.SliceShareCache;
 import org.ruvale.node.NodeContext;
 import org.ruvale.rpc.AccessPolicy;
 import org.ruvale.wire.AggregatorCommand;
+import org.ruvale.wire.AggregatorEvaluateRequest;
 import org.ruvale.wire.AggregatorEvent;
 import org.ruvale.wire.AggregatorLoad;
 import org.ruvale.wire.AggregatorLoadRequest;
@@ -28,16 +34,23 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
   /** The exact count would show gateways the effect of single batches on linkage. */
   private static final long SLOT_COUNT_STEP = 16_000_000;
 
-  private final NodeContext context;
   private final Worker worker;
+  private final QueryLoader queryLoader;
+  private final RowSources rowSources;
   private final BooleanSupplier isReady;
   private final OpenAttempts attempts;
   private final LoadReporter loadReporter = new LoadReporter(this::getLoad);
 
   public SessionService(
-      NodeContext context, Worker worker, OpenAttempts attempts, BooleanSupplier isReady) {
+      NodeContext context,
+      Worker worker,
+      QueryLoader queryLoader,
+      RowSources rowSources,
+      OpenAttempts attempts,
+      BooleanSupplier isReady) {
     this.attempts = attempts;
-    this.context = context;
+    this.queryLoader = queryLoader;
+    this.rowSources = rowSources;
     this.worker = worker;
     this.isReady = isReady;
     context.metrics().gauge("ruvale.aggregator.sessions", attempts, OpenAttempts::countAttempts);
@@ -76,10 +89,8 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
             attempt.handleCommand(command);
           } else if (!call.getEnd().isDone()) {
             Assignment.checkRequest(command.hasOpen(), "the first command must open an attempt");
-            attempt = new QueryAttempt(context, worker, command.getOpen(), call);
-            openAttempt.set(attempt);
+            openAttempt.set(openAttempt(command.getOpen(), call));
             var _ = call.getEnd().thenRun(() -> openAttempt.set(null));
-            attempts.addAttempt(command.getOpen().getAttemptId(), attempt);
           }
         } catch (StatusRuntimeException e) {
           call.close(e.getStatus());
@@ -98,19 +109,29 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
     };
   }
 
+  /** Starts to load the query. */
+  private QueryAttempt openAttempt(AggregatorEvaluateRequest request, GatewayCall call) {
+    CompletableFuture<LoadedQuery> query =
+        CompletableFuture.supplyAsync(
+            () -> queryLoader.loadQuery(request), Thread::startVirtualThread);
+    AttemptShares shares = AttemptShares.create(rowSources, query, call);
+    attempts.addAttempt(request.getAttemptId(), shares, call);
+    return new QueryAttempt(worker, request.getQueryId(), query, shares, call);
+  }
+
   private AggregatorLoad getLoad() {
     return AggregatorLoad.newBuilder()
         .setReady(isReady.getAsBoolean())
         .setWeight(worker.load().getWeight())
         .setSlotCount(
             SLOT_COUNT_STEP
-                * Math.ceilDiv(worker.queryLoader().layouts().countLatestSlots(), SLOT_COUNT_STEP))
+                * Math.ceilDiv(queryLoader.layouts().countLatestSlots(), SLOT_COUNT_STEP))
         .setCold(isCold())
         .build();
   }
 
   private boolean isCold() {
     return worker.load().countEvaluations() < WARM_SESSION_COUNT
-        && worker.queryLoader().layouts().countLatestSlots() >= LARGE_LAYOUT_SLOT_COUNT;
+        && queryLoader.layouts().countLatestSlots() >= LARGE_LAYOUT_SLOT_COUNT;
   }
 }

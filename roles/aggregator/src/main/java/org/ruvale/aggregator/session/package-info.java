@@ -1,2 +1,2 @@
-/** One worker's part in one attempt of a query; {@code Session} lists the steps. */
+/** The engine's RPCs and sources: queries, debits, and the sites' rows. */
 package org.ruvale.aggregator.session;

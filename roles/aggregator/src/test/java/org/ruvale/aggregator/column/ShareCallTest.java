@@ -8,6 +8,11 @@ import io.grpc.Status;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.ruvale.engine.column.Column;
+import org.ruvale.query.expression.Expressions;
+import org.ruvale.query.expression.Input;
+import org.ruvale.query.expression.Interval;
+import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.sharing.ColumnSharing;
 import org.ruvale.sharing.MaskStreams;
 import org.ruvale.wire.ControlWatermark;
@@ -68,7 +73,9 @@ class ShareCallTest {
 
   private static CompletableFuture<List<List<ChunkShare>>> receiveResponse(
       SiteShareResponse.Builder response) {
-    Column column = ColumnAdmissionTest.createColumn("a", 1);
+    Column column =
+        Column.create(
+            RecordExpression.of(Expressions.input(new Input.ColumnValue("a"), new Interval(0, 1))));
     ShareCall call =
         new ShareCall(
             WATERMARK, List.of(new ShareCall.ColumnRange(column, 0)), Ticker.systemTicker());

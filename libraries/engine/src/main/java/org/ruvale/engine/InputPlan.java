@@ -1,0 +1,179 @@
+package org.ruvale.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.HashCode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.ruvale.circuit.Chunk.Shape;
+import org.ruvale.circuit.QueryCircuit;
+import org.ruvale.circuit.record.Derivation;
+import org.ruvale.engine.column.Column;
+import org.ruvale.engine.column.SliceShareCache;
+import org.ruvale.engine.layout.Chunk;
+import org.ruvale.engine.layout.Slice;
+import org.ruvale.mpc.party.SharedPlane;
+
+/**
+ * Which inputs each chunk needs, and which of them are not cached. It is a function of the
+ * inventory, so it is equal on three workers that have retained their common entries.
+ *
+ * @param missingSlicesByColumn for each column that must be fetched, the slices that lack it
+ * @param missingBytes the size of the replicated shares of those slices
+ * @param evaluationBytes about how much one worker sends after the selection, for a usual cohort
+ */
+public record InputPlan(
+    Map<Chunk, ChunkInputs> inputsByChunk,
+    SortedMap<Integer, List<Slice>> missingSlicesByColumn,
+    long missingBytes,
+    long evaluationBytes) {
+  /** The part of the dense cost that a query is priced at while its capacities are unknown. */
+  private static final double USUAL_COMPACTED_SHARE = 0.2;
+
+  /** Permuting a slot takes as long as sending this many bytes. */
+  private static final double PERMUTATION_BYTES_PER_SLOT = 0.75;
+
+  /** Replicating fewer words of a plane again is faster than waiting for another query. */
+  private static final long MIN_CLAIMED_WORD_COUNT = 1 << 16;
+
+  /**
+   * What a chunk needs.
+   *
+   * @param columns the indexes of the columns besides its cached derivations
+   * @param selectionBytes about how much one worker sends up to the end of the selection
+   */
+  record ChunkInputs(
+      Shape shape,
+      List<Integer> columns,
+      Map<String, List<SharedPlane>> derived,
+      long selectionBytes) {}
+
+  /**
+   * What a query is queued by. It references no share, so a waiting query holds no evicted one.
+   *
+   * @param sentBytes about how much one worker sends; it does not depend on record values
+   * @param claimedColumns the digests of the large columns that the query will add to the cache
+   */
+  record Estimate(long sentBytes, long missingBytes, Set<HashCode> claimedColumns) {}
+
+  /** Compiles the chunks' circuits in parallel, unless they are cached. */
+  static InputPlan create(LeasedChunks leased, QueryCircuit circuit, ShareInventory inventory) {
+    Map<Chunk, ChunkInputs> inputsByChunk = new HashMap<>();
+    SortedMap<Integer, List<Slice>> missingSlices = new TreeMap<>();
+    long missingBytes = 0;
+    double evaluationBytes = 0;
+    List<Map<String, List<SharedPlane>>> derivedByChunk = new ArrayList<>();
+    List<Shape> shapes = new ArrayList<>();
+    for (Chunk chunk : leased.chunks()) {
+      derivedByChunk.add(findDerived(chunk, circuit, inventory));
+      shapes.add(
+          new Shape(
+              chunk.getSlotCount(),
+              chunk.hasEmptySlots(leased.excludedSites()),
+              derivedByChunk.getLast().keySet()));
+    }
+    shapes.stream().distinct().toList().parallelStream().forEach(circuit::listRequiredColumns);
+    for (int index = 0; index < shapes.size(); index++) {
+      Chunk chunk = leased.chunks().get(index);
+      Shape shape = shapes.get(index);
+      List<Integer> columns = List.copyOf(circuit.listRequiredColumns(shape));
+      long chunkMissingBytes = 0;
+      for (int column : columns) {
+        for (Slice slice : chunk.slices()) {
+          if (!inventory.hasPlanes(column, slice)) {
+            missingSlices.computeIfAbsent(column, _ -> new ArrayList<>()).add(slice);
+            chunkMissingBytes +=
+                computePlaneBytes(slice) * leased.columns().get(column).getPlaneCount();
+          }
+        }
+      }
+      int wordCount = chunk.liveWords().length;
+      long bytesPerBit = (long) wordCount * Long.BYTES;
+      // Two of the three workers send one of the two replicated shares.
+      long selectionBytes =
+          chunkMissingBytes / 3
+              + circuit.estimateSelectionBitsPerPerson(shape.slotCount()) * bytesPerBit;
+      inputsByChunk.put(
+          chunk, new ChunkInputs(shape, columns, derivedByChunk.get(index), selectionBytes));
+      missingBytes += chunkMissingBytes;
+      evaluationBytes +=
+          (double) (circuit.estimateDenseBitsPerPerson(shape) * bytesPerBit)
+              * (circuit.hasCapacity(wordCount) ? USUAL_COMPACTED_SHARE : 1);
+    }
+    return new InputPlan(inputsByChunk, missingSlices, missingBytes, (long) evaluationBytes);
+  }
+
+  /**
+   * Returns whether {@code leased} replicates at most {@code maxBytes}, even if nothing is cached.
+   */
+  static boolean fitsWithoutCache(LeasedChunks leased, QueryCircuit circuit, long maxBytes) {
+    long allColumnBytes =
+        leased.listSlices().stream().mapToLong(InputPlan::computePlaneBytes).sum()
+            * leased.columns().stream().mapToLong(Column::getPlaneCount).sum();
+    return allColumnBytes <= maxBytes
+        || create(
+                    leased,
+                    circuit,
+                    new ShareInventory(new SliceShareCache(0), leased, circuit.listDerivations()))
+                .missingBytes()
+            <= maxBytes;
+  }
+
+  Estimate getEstimate(LeasedChunks leased) {
+    Set<HashCode> claimedColumns = new HashSet<>();
+    missingSlicesByColumn.forEach((index, slices) -> {
+      Column column = leased.columns().get(index);
+      if (column.isWide()
+          && slices.stream().mapToLong(Slice::getPlaneWordCount).sum() >= MIN_CLAIMED_WORD_COUNT) {
+        claimedColumns.add(column.digest());
+      }
+    });
+    return new Estimate(
+        evaluationBytes
+            + inputsByChunk.values().stream().mapToLong(ChunkInputs::selectionBytes).sum(),
+        missingBytes,
+        claimedColumns);
+  }
+
+  long estimateSelectionBytes(Chunk chunk) {
+    return getInputs(chunk).selectionBytes();
+  }
+
+  List<List<Chunk>> packSelectionBatches(List<Chunk> chunks) {
+    long totalBytes = chunks.stream().mapToLong(this::estimateSelectionWork).sum();
+    return Batches.packItems(
+        chunks, this::estimateSelectionWork, Batches.chooseBatchBytes(totalBytes));
+  }
+
+  ChunkInputs getInputs(Chunk chunk) {
+    return requireNonNull(inputsByChunk.get(chunk));
+  }
+
+  private static long computePlaneBytes(Slice slice) {
+    return 2L * Long.BYTES * slice.getPlaneWordCount();
+  }
+
+  private long estimateSelectionWork(Chunk chunk) {
+    return estimateSelectionBytes(chunk)
+        + (long) (PERMUTATION_BYTES_PER_SLOT * (double) chunk.getPlaneBitCount());
+  }
+
+  private static Map<String, List<SharedPlane>> findDerived(
+      Chunk chunk, QueryCircuit circuit, ShareInventory inventory) {
+    Map<String, List<SharedPlane>> derived = new HashMap<>();
+    List<Derivation> derivations = circuit.listDerivations();
+    for (int i = 0; i < derivations.size() && chunk.slices().size() == 1; i++) {
+      var planes = inventory.findPlanes(inventory.getDerivationItem(i), chunk.slices().getFirst());
+      if (planes != null) {
+        derived.put(derivations.get(i).getKey(), planes);
+      }
+    }
+    return derived;
+  }
+}

@@ -1,0 +1,13 @@
+package org.ruvale.engine;
+
+import org.jspecify.annotations.Nullable;
+import org.ruvale.engine.schedule.FairQueue;
+
+/**
+ * What a lease keeps for a release.
+ *
+ * @param sums this operator's shares of the totals over the lease's chunks
+ * @param ticket null except on the leader
+ */
+record LeaseResult(
+    LeasedChunks leased, long[] sums, FitUnits units, FairQueue.@Nullable Ticket ticket) {}

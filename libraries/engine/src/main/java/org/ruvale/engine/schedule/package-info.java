@@ -1,0 +1,2 @@
+/** The order in which a triple's leader admits queries and starts their chunks. */
+package org.ruvale.engine.schedule;

@@ -1,6 +1,0 @@
-package org.ruvale.aggregator.layout;
-
-import java.util.List;
-
-/** The planes of the rows from {@code chunkIndex * ColumnSharing.CHUNK_ROWS} of one site. */
-public record SourceChunk(int site, int chunkIndex, List<PlaneView> planes) {}

@@ -1,2 +1,0 @@
-/** Layouts indexed for evaluation, and the permutation from row order into layout order. */
-package org.ruvale.aggregator.layout;

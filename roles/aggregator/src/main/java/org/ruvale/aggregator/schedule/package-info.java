@@ -1,2 +1,0 @@
-/** The order in which a triple's leader admits queries and starts their chunks. */
-package org.ruvale.aggregator.schedule;

@@ -1,0 +1,62 @@
+package org.ruvale.aggregator.session;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.engine.InputPlan;
+import org.ruvale.engine.LeasedChunks;
+import org.ruvale.engine.LoadedQuery;
+import org.ruvale.engine.QueryAttempt;
+import org.ruvale.engine.Session;
+import org.ruvale.engine.ShareSource;
+import org.ruvale.engine.TripleChannel;
+import org.ruvale.engine.layout.SliceRows;
+import org.ruvale.wire.AggregatorSliceRowsKey;
+
+/**
+ * The sites' rows of one attempt, for this worker's leases and for the workers whose row owner it
+ * is. Thread-safe.
+ *
+ * @param fetches the leases' common part of the sites' rows, once the query is loaded
+ * @param sliceRows the other workers' slices for which this one stages rows, which no cache can
+ *     evict
+ */
+record AttemptShares(
+    RowSources sources,
+    CompletableFuture<LoadedQuery> query,
+    CompletableFuture<SessionFetches> fetches,
+    Map<AggregatorSliceRowsKey, SliceRows> sliceRows)
+    implements ShareSource {
+  static AttemptShares create(
+      RowSources sources, CompletableFuture<LoadedQuery> query, GatewayCall call) {
+    Runnable checkOpen =
+        () -> {
+          if (call.getEnd().isDone()) {
+            throw QueryAttempt.createCancellation();
+          }
+        };
+    return new AttemptShares(
+        sources,
+        query,
+        query.thenApply(loaded -> new SessionFetches(sources.store(), loaded, checkOpen)),
+        new ConcurrentHashMap<>());
+  }
+
+  @Override
+  public FetchedRows fetchColumns(
+      Session session, LeasedChunks leased, InputPlan plan, List<NodeDescriptor> rowOwners) {
+    TripleChannel channel = session.channel();
+    RowExchange exchange =
+        new RowExchange(session, sources.client(), channel.awaitResult(fetches), leased, rowOwners);
+    FetchedShares fetched =
+        sources.contributions().collectContributions(leased, plan, exchange, channel);
+    return () -> new PermutedShares(fetched);
+  }
+
+  @Override
+  public void dropRows() {
+    var _ = query.thenAccept(x -> x.columns().forEach(sources.store()::invalidateColumn));
+  }
+}
