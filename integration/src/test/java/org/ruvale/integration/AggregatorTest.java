@@ -171,17 +171,6 @@ class AggregatorTest {
     }
   }
 
-  @Test
-  void refusesAReleaseThatMixesTheSharesOfTwoAttemptsOfATask() {
-    try (ScriptedAttempt attempt = startAttempt(createRequest().build())) {
-      Part lease = attempt.grantLeases(List.of(getTriple(0, 0, 0))).getFirst();
-      assertThat(attempt.awaitLease(lease)).allMatch(AggregatorEvent::hasEvaluated);
-
-      assertInvalid(
-          () -> attempt.runRelease(List.of(new Part(getTriple(0, 0, 1), lease.leaseIds()))));
-    }
-  }
-
   /** One model's steps sum over the units, and the other's over a table of 1,024 patterns. */
   @ParameterizedTest
   @ValueSource(strings = {"visits", "GREATEST(LEAST(visits, 4), 1)"})

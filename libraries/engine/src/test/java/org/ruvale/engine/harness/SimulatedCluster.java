@@ -1,0 +1,209 @@
+package org.ruvale.engine.harness;
+
+import com.google.common.base.Ticker;
+import com.google.common.collect.Maps;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.engine.CachePolicy;
+import org.ruvale.engine.GatewayLink;
+import org.ruvale.engine.LoadedQuery;
+import org.ruvale.engine.QueryAttempt;
+import org.ruvale.engine.Worker;
+import org.ruvale.engine.WorkerLoad;
+import org.ruvale.engine.column.SliceShareCache;
+import org.ruvale.engine.harness.SimulatedNetwork.Path;
+import org.ruvale.engine.schedule.Scheduler;
+import org.ruvale.query.CompiledQuery;
+import org.ruvale.query.QueryCompiler;
+import org.ruvale.query.QuerySettings;
+import org.ruvale.query.schema.DataDictionary;
+import org.ruvale.trace.Span;
+import org.ruvale.trace.SpanLog;
+import org.ruvale.transport.LinkDelays;
+import org.ruvale.transport.SessionFailure;
+import org.ruvale.wire.AggregatorEvaluateRequest;
+import org.ruvale.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.ControlQuery;
+
+/** The real workers of several triples in one JVM, on generated shares and simulated links. */
+public final class SimulatedCluster {
+  public static final Scheduler.Limits DEFAULT_LIMITS = new Scheduler.Limits(1 << 30, 12, 512);
+
+  private static final List<String> OPERATORS = List.of("a", "b", "c");
+  private static final int CACHE_BYTES = 1 << 30;
+  private static final Executor COMPUTE_THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+
+  private final GeneratedLayout layout;
+  private final Path path;
+  private final SimulatedNetwork network;
+  private final NetworkConfig config;
+  private final Map<NodeDescriptor, Worker> workers;
+  private final Set<String> debitedQueryIds = ConcurrentHashMap.newKeySet();
+  private final MeterRegistry metrics = new SimpleMeterRegistry();
+
+  public SimulatedCluster(
+      GeneratedLayout layout, int tripleCount, Path path, Scheduler.Limits limits) {
+    this.layout = layout;
+    this.path = path;
+    network = new SimulatedNetwork(path);
+    List<NodeDescriptor> nodes =
+        IntStream.range(0, tripleCount)
+            .boxed()
+            .flatMap(index -> getTriple(index, index, index).stream())
+            .toList();
+    config =
+        new NetworkConfig(
+            NetworkConfig.FORMAT_VERSION,
+            1,
+            "",
+            List.of(),
+            null,
+            List.of(),
+            List.of(GeneratedLayout.SITE),
+            OPERATORS,
+            null,
+            nodes,
+            DataDictionary.DEFAULT,
+            null,
+            null,
+            Map.of());
+    workers = Maps.toMap(nodes, node -> createWorker(node, limits));
+  }
+
+  /** Returns the workers with these indexes in their operators. */
+  public static List<NodeDescriptor> getTriple(int... workerIndexes) {
+    return IntStream.range(0, OPERATORS.size())
+        .mapToObj(party ->
+            new NodeDescriptor(
+                OPERATORS.get(party) + "-" + workerIndexes[party],
+                Role.AGGREGATOR,
+                OPERATORS.get(party),
+                "localhost",
+                0))
+        .toList();
+  }
+
+  public static CompiledQuery compileQuery(String text) {
+    return new QueryCompiler(
+            new QuerySettings(
+                DataDictionary.DEFAULT,
+                List.of(GeneratedLayout.SITE),
+                new BigDecimal("1e15"),
+                new BigDecimal("1e-9"),
+                10))
+        .compile(text);
+  }
+
+  public static AggregatorEvaluateRequest.Builder createRequest(String text) {
+    long attemptId = SimulatedAttempt.createId();
+    return AggregatorEvaluateRequest.newBuilder()
+        .setProject("study")
+        .setQueryId("query-" + attemptId)
+        .setQuery(text)
+        .setAttemptId(attemptId)
+        .setStartMillis(System.currentTimeMillis());
+  }
+
+  public SimulatedAttempt startAttempt(AggregatorEvaluateRequest.Builder request) {
+    return new SimulatedAttempt(this, request.build());
+  }
+
+  /** Divides a query evenly among {@code triples}, and returns its output. */
+  public long[] runQuery(
+      AggregatorEvaluateRequest.Builder request, List<List<NodeDescriptor>> triples) {
+    try (SimulatedAttempt attempt = startAttempt(request)) {
+      List<SimulatedAttempt.Part> leases = attempt.grantLeases(triples);
+      SimulatedAttempt.Part release = attempt.startRelease(leases);
+      leases.forEach(attempt::awaitFetch);
+      attempt.debitQuery();
+      return attempt.awaitOutput(release);
+    }
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  /** Returns the sum of all workers' counters with {@code name}. */
+  public double sumCounters(String name) {
+    return metrics.find(name).counters().stream().mapToDouble(Counter::count).sum();
+  }
+
+  /** Returns the rounds of the longest lease and of the release of a finished query. */
+  public static long countRounds(String queryId) {
+    return SpanLog.readPage(0).spans().stream()
+        .filter(span -> span.job().equals(queryId) && !span.phase().equals("derive"))
+        .collect(Collectors.toMap(Span::phase, Span::roundCount, Math::max))
+        .values()
+        .stream()
+        .reduce(0L, Long::sum);
+  }
+
+  void recordDebit(String queryId) {
+    debitedQueryIds.add(queryId);
+  }
+
+  QueryAttempt openAttempt(
+      NodeDescriptor node, AggregatorEvaluateRequest request, GatewayLink gateway) {
+    int partyIndex = OPERATORS.indexOf(node.organization());
+    return new QueryAttempt(
+        workers.get(node),
+        request.getQueryId(),
+        CompletableFuture.supplyAsync(
+            () ->
+                LoadedQuery.create(
+                    request,
+                    compileQuery(request.getQuery()),
+                    layout.getEpoch(),
+                    config,
+                    partyIndex),
+            COMPUTE_THREADS),
+        new GeneratedShares(partyIndex),
+        gateway);
+  }
+
+  private Worker createWorker(NodeDescriptor node, Scheduler.Limits limits) {
+    return new Worker(
+        node,
+        () -> config,
+        (sessionId, peers) -> network.openSession(node, sessionId, peers),
+        layout,
+        new Scheduler(
+            limits, Ticker.systemTicker(), () -> new LinkDelays(path.roundTrip(), Duration.ZERO)),
+        new SliceShareCache(CACHE_BYTES),
+        new CachePolicy(),
+        new WorkerLoad(),
+        this::verifyDebit,
+        COMPUTE_THREADS,
+        SecretBytes.copyFrom(
+            node.organization().repeat(32).getBytes(StandardCharsets.UTF_8),
+            InsecureSecretKeyAccess.get()),
+        metrics);
+  }
+
+  private ControlQuery verifyDebit(LoadedQuery query) {
+    if (!debitedQueryIds.contains(query.request().getQueryId())) {
+      throw new SessionFailure(Kind.NOT_DEBITED, "The ledger has no debit");
+    }
+    return ControlQuery.getDefaultInstance();
+  }
+}
