@@ -95,10 +95,11 @@ class CapacityAuditTest {
     return new InMemoryNetwork()
         .runParties(party -> {
           int index = party.getIndex();
-          return QueryCircuit.openCapacities(
+          return CohortCircuit.openCapacities(
               party,
               List.of(new QueryCircuit.SelectedChunk(chunk, index == 0 ? memberCount : 0)),
               new QueryCircuit(plan, index)
+                  .getCohort()
                   .samplePaddings(party, 1, TestRuns.createKey(index), new byte[1]));
         })
         .getFirst()
@@ -114,6 +115,7 @@ class CapacityAuditTest {
           return party.openSums(
               listShares(
                   new QueryCircuit(plan, index)
+                      .getCohort()
                       .samplePaddings(party, 8, key, new byte[] {(byte) layout})));
         })
         .getFirst();

@@ -140,11 +140,13 @@ class CompactionTest {
       assertThat(outcome.totals())
           .isEqualTo(ReferenceEvaluator.computeTotals(plan, List.of(bucket)));
       assertThat(sentBytes.getLast())
-          .isCloseTo(new QueryCircuit(plan, 0).estimateJob(job).sentBytes(), withinPercentage(30));
+          .isCloseTo(
+              new QueryCircuit(plan, 0).getPlanner().estimateJob(job).sentBytes(),
+              withinPercentage(30));
       // At 40,000 members a shuffle saves just under the 10% for which the planner adds rounds.
       ChunkJob shuffle = createJob(job.chunk(), job.capacity(), null, ShuffleStage.RECORDS);
-      assertThat(0.9 * new QueryCircuit(plan, 0).estimateJob(job).cost())
-          .isLessThan(new QueryCircuit(plan, 0).estimateJob(shuffle).cost());
+      assertThat(0.9 * new QueryCircuit(plan, 0).getPlanner().estimateJob(job).cost())
+          .isLessThan(new QueryCircuit(plan, 0).getPlanner().estimateJob(shuffle).cost());
     }
     assertThat(routes.get(0)).startsWith("first_member");
     assertThat(routes.subList(1, 4)).containsExactly("record_shuffle", "dense", "dense");
@@ -170,9 +172,19 @@ class CompactionTest {
                 List.of(SharedPlane.allocate(23 * 23 * plain.wordCount()))));
     Padding padding = new Padding(6, 0, 0, 0);
 
-    assertThat(circuit.planJob(chunk, new Capacity(100, padding), true, 1).chunk().derived())
+    assertThat(
+            circuit
+                .getPlanner()
+                .planJob(chunk, new Capacity(100, padding), true, 1)
+                .chunk()
+                .derived())
         .isEmpty();
-    assertThat(circuit.planJob(chunk, new Capacity(6_400, padding), true, 1).chunk().derived())
+    assertThat(
+            circuit
+                .getPlanner()
+                .planJob(chunk, new Capacity(6_400, padding), true, 1)
+                .chunk()
+                .derived())
         .hasSize(1);
   }
 
@@ -261,7 +273,7 @@ class CompactionTest {
         network,
         plan,
         List.of(bucket),
-        (chunk, capacity) -> planner.planJob(chunk, capacity, true, 1));
+        (chunk, capacity) -> planner.getPlanner().planJob(chunk, capacity, true, 1));
   }
 
   private static Outcome runPlan(

@@ -59,7 +59,7 @@ class FaultCheckTest {
               var circuit = new QueryCircuit(plan, party.getIndex());
               List<Chunk> chunks =
                   buckets.stream().map(x -> x.createChunk(plan, party.getIndex(), 1)).toList();
-              circuit.selectPersons(party, chunks, seed);
+              circuit.getCohort().selectPersons(party, chunks, seed);
               circuit
                   .listDerivations()
                   .forEach(x -> QueryCircuit.derivePlanes(party, x, chunks.getLast()));
@@ -99,8 +99,9 @@ class FaultCheckTest {
                   var circuit = new QueryCircuit(plan, party.getIndex());
                   long[] totals = new long[circuit.getPartialLength()];
                   totals[0] ^= party.getIndex() == 1 ? 1L << 20 : 0;
-                  return circuit.release(
-                      party, totals, TestRuns.createKey(party.getIndex()), DIGEST);
+                  return circuit
+                      .getRelease()
+                      .release(party, totals, TestRuns.createKey(party.getIndex()), DIGEST);
                 }))
         .isInstanceOf(CorruptShareException.class);
   }
@@ -169,7 +170,10 @@ class FaultCheckTest {
           QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());
           var jobs = TestRuns.planDenseJobs(party, circuit, List.of(chunks.get(party.getIndex())));
           long[] totals = circuit.evaluateJobs(party, jobs, 0).totals();
-          return circuit.release(party, totals, TestRuns.createKey(party.getIndex()), DIGEST).own();
+          return circuit
+              .getRelease()
+              .release(party, totals, TestRuns.createKey(party.getIndex()), DIGEST)
+              .own();
         };
     long[] expected = computeOutput(new InMemoryNetwork(), evaluate, 0, -1);
 

@@ -91,7 +91,7 @@ public final class FaultScenario implements BiFunction<Integer, FaultInjector, l
     BatchResult result = circuit.evaluateJobs(party, jobs, 0);
     var key = TestRuns.createKey(party.getIndex());
     if (pass == null) {
-      var output = circuit.release(party, result.totals(), key, DIGEST);
+      var output = circuit.getRelease().release(party, result.totals(), key, DIGEST);
       return List.of(output.own(), output.previous());
     }
     var program = new FitPassProgram(plan.tabulation(), pass, party.getIndex());

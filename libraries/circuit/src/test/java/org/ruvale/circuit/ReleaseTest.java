@@ -183,6 +183,7 @@ class ReleaseTest {
                 QueryCircuit circuit = new QueryCircuit(noiseOnly, party.getIndex());
                 SecretBytes key = TestRuns.createKey(KEY_BYTES[party.getIndex()]);
                 return circuit
+                    .getRelease()
                     .release(party, new long[circuit.getPartialLength()], key, new byte[1])
                     .own();
               });
@@ -221,6 +222,7 @@ class ReleaseTest {
         new InMemoryNetwork()
             .runParties(party ->
                 new QueryCircuit(plan, party.getIndex())
+                    .getRelease()
                     .release(
                         party,
                         SumChecksum.appendChecksum(

@@ -19,7 +19,7 @@ final class TestRuns {
   }
 
   static List<ChunkJob> planDenseJobs(Party party, QueryCircuit circuit, List<Chunk> chunks) {
-    return circuit.selectPersons(party, chunks, 0).stream()
+    return circuit.getCohort().selectPersons(party, chunks, 0).stream()
         .map(selected -> ChunkJob.createDense(selected.chunk()))
         .toList();
   }
@@ -30,15 +30,16 @@ final class TestRuns {
       QueryCircuit circuit,
       List<Chunk> chunks,
       BiFunction<Chunk, Capacity, ChunkJob> createJob) {
-    List<SelectedChunk> selected = circuit.selectPersons(party, chunks, 0);
+    List<SelectedChunk> selected = circuit.getCohort().selectPersons(party, chunks, 0);
     SecretBytes operatorKey = createKey(party.getIndex());
-    List<Padding> paddings = circuit.samplePaddings(party, chunks.size(), operatorKey, new byte[1]);
-    List<Capacity> capacities = QueryCircuit.openCapacities(party, selected, paddings);
+    List<Padding> paddings =
+        circuit.getCohort().samplePaddings(party, chunks.size(), operatorKey, new byte[1]);
+    List<Capacity> capacities = CohortCircuit.openCapacities(party, selected, paddings);
     List<ChunkJob> jobs = new ArrayList<>();
     for (int index = 0; index < chunks.size(); index++) {
       Chunk chunk = selected.get(index).chunk();
       jobs.add(
-          circuit.hasCapacity(chunk.wordCount())
+          circuit.getCohort().hasCapacity(chunk.wordCount())
               ? createJob.apply(chunk, capacities.get(index))
               : ChunkJob.createDense(chunk));
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.ruvale.circuit.ChunkJob;
+import org.ruvale.circuit.CohortCircuit;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.SelectedChunk;
 import org.ruvale.circuit.compact.Capacity;
@@ -30,8 +31,10 @@ record CohortPlanner(LeasedChunks leased, QueryCircuit circuit) {
 
   /** Samples for the whole layout, so that a chunk's padding does not depend on the leases. */
   List<Padding> samplePaddings(Party party, SecretBytes operatorNoiseKey) {
-    return circuit.samplePaddings(
-        party, leased.layoutChunkCount(), operatorNoiseKey, leased.chunkingDigest().asBytes());
+    return circuit
+        .getCohort()
+        .samplePaddings(
+            party, leased.layoutChunkCount(), operatorNoiseKey, leased.chunkingDigest().asBytes());
   }
 
   /**
@@ -41,7 +44,7 @@ record CohortPlanner(LeasedChunks leased, QueryCircuit circuit) {
    */
   List<Capacity> openCapacities(Party party, List<Selected> chunks, List<Padding> paddings) {
     List<Selected> counted = chunks.stream().filter(x -> hasCapacity(x.source())).toList();
-    return QueryCircuit.openCapacities(
+    return CohortCircuit.openCapacities(
         party,
         counted.stream().map(Selected::shares).toList(),
         counted.stream().map(x -> paddings.get(x.source().index())).toList());
@@ -55,13 +58,15 @@ record CohortPlanner(LeasedChunks leased, QueryCircuit circuit) {
       List<Slice> slices = chunk.source().slices();
       ChunkJob job =
           hasCapacity(chunk.source()) && !capacities.isEmpty()
-              ? circuit.planJob(
-                  chunk.shares().chunk(),
-                  nextCapacity.next(),
-                  slices.size() == 1,
-                  slices.getFirst().getId().deriveSeed(getPlanDigest()).asLong())
+              ? circuit
+                  .getPlanner()
+                  .planJob(
+                      chunk.shares().chunk(),
+                      nextCapacity.next(),
+                      slices.size() == 1,
+                      slices.getFirst().getId().deriveSeed(getPlanDigest()).asLong())
               : ChunkJob.createDense(chunk.shares().chunk());
-      planned.add(new PlannedChunk(chunk.source(), job, circuit.estimateJob(job)));
+      planned.add(new PlannedChunk(chunk.source(), job, circuit.getPlanner().estimateJob(job)));
     }
     return planned;
   }
@@ -71,6 +76,6 @@ record CohortPlanner(LeasedChunks leased, QueryCircuit circuit) {
   }
 
   private boolean hasCapacity(Chunk chunk) {
-    return circuit.hasCapacity(chunk.liveWords().length);
+    return circuit.getCohort().hasCapacity(chunk.liveWords().length);
   }
 }

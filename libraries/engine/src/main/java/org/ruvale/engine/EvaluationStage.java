@@ -57,7 +57,9 @@ record EvaluationStage(LeasedChunks leased, BatchRunner runner, FairQueue.@Nulla
         Batches.chooseBatchBytes(chunks.stream().mapToLong(PlannedChunk::getCostBytes).sum());
     List<List<PlannedChunk>> batches = new ArrayList<>();
     chunks.stream()
-        .collect(groupingBy(chunk -> circuit.getRoundKey(chunk.job()), TreeMap::new, toList()))
+        .collect(
+            groupingBy(
+                chunk -> circuit.getPlanner().getRoundKey(chunk.job()), TreeMap::new, toList()))
         .forEach((_, group) -> {
           batches.addAll(Batches.packItems(group, PlannedChunk::getCostBytes, batchBytes));
           getMetrics()

@@ -104,7 +104,7 @@ public record InputPlan(
       missingBytes += chunkMissingBytes;
       evaluationBytes +=
           (double) (circuit.estimateDenseBitsPerPerson(shape) * bytesPerBit)
-              * (circuit.hasCapacity(wordCount) ? USUAL_COMPACTED_SHARE : 1);
+              * (circuit.getCohort().hasCapacity(wordCount) ? USUAL_COMPACTED_SHARE : 1);
     }
     return new InputPlan(inputsByChunk, missingSlices, missingBytes, (long) evaluationBytes);
   }

@@ -66,7 +66,8 @@ record ReleaseSession(
         noise
             .map(channel::awaitResult)
             .map(shares ->
-                runner.runLane(party -> query.circuit().release(party, sums.getSums(), shares)));
+                runner.runLane(
+                    party -> query.circuit().getRelease().release(party, sums.getSums(), shares)));
     if (query.hasFits()) {
       output = appendFits(runner, results, sumLinks, output, sums);
     }
@@ -80,7 +81,10 @@ record ReleaseSession(
     return session
         .createRunner(query, release.getPartsCount())
         .startLane(party ->
-            query.circuit().sampleReleaseNoise(party, session.worker().noiseKey(), contentDigest));
+            query
+                .circuit()
+                .getRelease()
+                .sampleReleaseNoise(party, session.worker().noiseKey(), contentDigest));
   }
 
   private Optional<SharedPlane> appendFits(

@@ -32,7 +32,9 @@ record SelectionStage(
             admission.getTicket(),
             (party, batch, batchIndex) -> {
               List<SelectedChunk> shares =
-                  circuit.selectPersons(party, inputs.assembleInputs(party, batch), batchIndex);
+                  circuit
+                      .getCohort()
+                      .selectPersons(party, inputs.assembleInputs(party, batch), batchIndex);
               return IntStream.range(0, batch.size())
                   .mapToObj(index -> new Selected(batch.get(index), shares.get(index)))
                   .toList();

@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.ruvale.circuit.Chunk;
 import org.ruvale.circuit.ChunkJob;
+import org.ruvale.circuit.CohortCircuit;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.SelectedChunk;
 import org.ruvale.circuit.compact.Capacity;
@@ -121,18 +122,24 @@ final class WarmUp {
     QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());
     SecretBytes key = SecretBytes.randomBytes(32);
     byte[] digest = {0};
-    List<SelectedChunk> selected = circuit.selectPersons(party, chunks, 0);
+    List<SelectedChunk> selected = circuit.getCohort().selectPersons(party, chunks, 0);
     List<ChunkJob> jobs = selected.stream().map(x -> ChunkJob.createDense(x.chunk())).toList();
-    if (circuit.hasCapacity(WORD_COUNT)) {
+    if (circuit.getCohort().hasCapacity(WORD_COUNT)) {
       List<Capacity> capacities =
-          QueryCircuit.openCapacities(
-              party, selected, circuit.samplePaddings(party, chunks.size(), key, digest));
+          CohortCircuit.openCapacities(
+              party,
+              selected,
+              circuit.getCohort().samplePaddings(party, chunks.size(), key, digest));
       jobs =
           IntStream.range(0, chunks.size())
-              .mapToObj(i -> circuit.planJob(selected.get(i).chunk(), capacities.get(i), true, i))
+              .mapToObj(i ->
+                  circuit.getPlanner().planJob(selected.get(i).chunk(), capacities.get(i), true, i))
               .toList();
     }
-    var _ = circuit.release(party, circuit.evaluateJobs(party, jobs, 1).totals(), key, digest);
+    var _ =
+        circuit
+            .getRelease()
+            .release(party, circuit.evaluateJobs(party, jobs, 1).totals(), key, digest);
     return jobs.stream().map(job -> job.route().getName()).toList();
   }
 

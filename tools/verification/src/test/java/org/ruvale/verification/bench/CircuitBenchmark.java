@@ -24,6 +24,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.ruvale.circuit.Chunk;
 import org.ruvale.circuit.ChunkJob;
+import org.ruvale.circuit.CohortCircuit;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.SelectedChunk;
 import org.ruvale.circuit.compact.Capacity;
@@ -163,28 +164,33 @@ public final class CircuitBenchmark {
     for (List<Chunk> batch : packBatches(chunks, countSlots, chunks)) {
       int roleIndex = batchIndex++;
       selected.addAll(
-          meter.runBatch(roundsByStep[0], () -> circuit.selectPersons(party, batch, roleIndex)));
+          meter.runBatch(
+              roundsByStep[0], () -> circuit.getCohort().selectPersons(party, batch, roleIndex)));
     }
     List<Capacity> capacities = new ArrayList<>();
     if (plan.selection() != null) {
       List<Padding> paddings =
           meter.runBatch(
-              roundsByStep[0], () -> circuit.samplePaddings(party, chunks.size(), key, DIGEST));
+              roundsByStep[0],
+              () -> circuit.getCohort().samplePaddings(party, chunks.size(), key, DIGEST));
       capacities.addAll(
           meter.runBatch(
-              roundsByStep[1], () -> QueryCircuit.openCapacities(party, selected, paddings)));
+              roundsByStep[1], () -> CohortCircuit.openCapacities(party, selected, paddings)));
     }
 
     List<ChunkJob> jobs = new ArrayList<>();
     for (SelectedChunk chunk : selected) {
       jobs.add(
-          circuit.hasCapacity(chunk.chunk().wordCount())
-              ? circuit.planJob(chunk.chunk(), capacities.get(jobs.size()), true, 1)
+          circuit.getCohort().hasCapacity(chunk.chunk().wordCount())
+              ? circuit.getPlanner().planJob(chunk.chunk(), capacities.get(jobs.size()), true, 1)
               : ChunkJob.createDense(chunk.chunk()));
     }
-    ToLongFunction<ChunkJob> getCost = job -> (long) circuit.estimateJob(job).cost() / Byte.SIZE;
+    ToLongFunction<ChunkJob> getCost =
+        job -> (long) circuit.getPlanner().estimateJob(job).cost() / Byte.SIZE;
     for (List<ChunkJob> group :
-        jobs.stream().collect(groupingBy(circuit::getRoundKey, TreeMap::new, toList())).values()) {
+        jobs.stream()
+            .collect(groupingBy(circuit.getPlanner()::getRoundKey, TreeMap::new, toList()))
+            .values()) {
       for (List<ChunkJob> batch : packBatches(group, getCost, jobs)) {
         int roleIndex = batchIndex++;
         meter.runBatch(roundsByStep[2], () -> circuit.evaluateJobs(party, batch, roleIndex));
@@ -192,8 +198,9 @@ public final class CircuitBenchmark {
     }
     long[] totals = new long[circuit.getPartialLength()];
     long[] noise =
-        meter.runBatch(roundsByStep[2], () -> circuit.sampleReleaseNoise(party, key, DIGEST));
-    meter.runBatch(roundsByStep[3], () -> circuit.release(party, totals, noise));
+        meter.runBatch(
+            roundsByStep[2], () -> circuit.getRelease().sampleReleaseNoise(party, key, DIGEST));
+    meter.runBatch(roundsByStep[3], () -> circuit.getRelease().release(party, totals, noise));
 
     return new Run(
         "",

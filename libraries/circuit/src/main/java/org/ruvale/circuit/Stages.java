@@ -1,0 +1,44 @@
+package org.ruvale.circuit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
+import java.util.Set;
+import org.ruvale.mpc.party.PairKeys;
+import org.ruvale.mpc.party.Party;
+import org.ruvale.mpc.party.Peer;
+import org.ruvale.mpc.selftest.SelfTest;
+import org.ruvale.query.plan.Plan;
+
+/** The steps that all stages of a query have in common. */
+final class Stages {
+  private Stages() {}
+
+  /** Returns {@code result} once {@code tests} and all earlier checks have passed. */
+  static <R> R finishStage(Party party, R result, Set<SelfTest> tests) {
+    tests.forEach(test -> test.replayTranscripts(party));
+    party.verify();
+    return result;
+  }
+
+  /** Spreads the batches over both directions of each link, and returns this batch's dealer. */
+  static int assignRoles(Party party, int batchIndex) {
+    party.setReshareTarget(batchIndex % 2 == 0 ? Peer.NEXT : Peer.PREVIOUS);
+    return Math.floorMod(batchIndex, Party.COUNT);
+  }
+
+  /** Returns keys that are a function of the operators' keys and the other arguments alone. */
+  static PairKeys exchangeNoiseKeys(
+      Party party, Plan plan, String label, SecretBytes operatorNoiseKey, byte[] dataDigest) {
+    return party.exchangeKeys(
+        Hashing.hmacSha256(operatorNoiseKey.toByteArray(InsecureSecretKeyAccess.get()))
+            .newHasher()
+            .putString(label, UTF_8)
+            .putBytes(plan.digest().asBytes())
+            .putBytes(dataDigest)
+            .hash()
+            .asBytes());
+  }
+}
