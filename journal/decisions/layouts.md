@@ -115,3 +115,16 @@ same machine. Core-seconds are medians; memory and disk are those of each range'
 
 What grows for each record is replaced and withdrawn rows, and masked persons in the layout. Merges bound
 the masked persons, and a relink purges the encodings once a fifth are removed. Sites keep all their rows.
+
+## Indexing before the publication
+
+On separate machines, the first query of an epoch with 43M new slots waited 5 to 7 s for its workers' indexes, and its leases were hedged meanwhile.
+A large merge or a relink does the same to every query of those seconds.
+
+| option | why not, or why |
+|---|---|
+| Queries pin the newest epoch that the workers have loaded | A query after a publication could then miss its batches |
+| Control records a proposed epoch, and the workers confirm it | A second state for each epoch, and control would have to know which workers are down |
+| **The shuffler calls the workers before it publishes** | A lost call costs only time. Slices are cached by their segment's digest, so the published epoch finds them |
+
+The caches of shares stay cold for a new segment. Filling them needs a site's rows, which a site sends only for an admitted query.

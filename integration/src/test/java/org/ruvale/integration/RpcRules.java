@@ -15,6 +15,7 @@ import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.rpc.RpcChannels;
+import org.ruvale.wire.AggregatorLayoutServiceGrpc;
 import org.ruvale.wire.AggregatorRowServiceGrpc;
 import org.ruvale.wire.AggregatorServiceGrpc;
 import org.ruvale.wire.LayoutServiceGrpc;
@@ -60,6 +61,8 @@ final class RpcRules {
               Role.AGGREGATOR, StandbyChunkServiceGrpc.getServiceDescriptor(), Role.AGGREGATOR),
           new Rule(
               Role.AGGREGATOR, AggregatorRowServiceGrpc.getServiceDescriptor(), Role.AGGREGATOR),
+          new Rule(
+              Role.AGGREGATOR, AggregatorLayoutServiceGrpc.getServiceDescriptor(), Role.SHUFFLER),
           new Rule(Role.AGGREGATOR, StandbyStoreServiceGrpc.getServiceDescriptor(), Role.SITE));
 
   private RpcRules() {}

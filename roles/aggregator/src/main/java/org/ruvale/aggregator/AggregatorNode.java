@@ -49,6 +49,7 @@ public final class AggregatorNode implements RoleServer {
   private final LinkNetwork network;
   private final RowShareStore rowShares;
   private final EpochFollower follower;
+  private final LayoutIndexService layoutIndexService;
   private final CacheEvictor evictor;
   private final StandbyStore standby;
   private final LedgerJournal debits;
@@ -101,6 +102,7 @@ public final class AggregatorNode implements RoleServer {
     rowShares =
         new RowShareStore(context, AggregatorSettings.computeHeapBytes(settings.rowCachePercent()));
     follower = new EpochFollower(control, layouts, this::getHomeShard, this::connectToSites);
+    layoutIndexService = new LayoutIndexService(layouts, this::getHomeShard, computeThreads);
     context
         .metrics()
         .gauge("ruvale.aggregator.indexed.slots", layouts, LayoutCache::countIndexedSlots);
@@ -153,6 +155,7 @@ public final class AggregatorNode implements RoleServer {
         .register(
             new RowService(context, worker, attempts),
             RowService.createAccessPolicy(context.principal()));
+    context.rpcServer().register(layoutIndexService, LayoutIndexService.createAccessPolicy());
     StandbyServices.registerServices(context, standby);
     standby.start();
     follower.start();

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.controlclient.EpochNumber;
 import org.ruvale.layout.LayoutReader;
@@ -55,6 +56,9 @@ public final class LayoutCache {
   /** Is in neither cache, and never expires. */
   private volatile @Nullable Entry latestEntry;
 
+  /** Keeps the slices of the next epoch reachable until that epoch is loaded. */
+  private final AtomicReference<@Nullable Entry> unpublishedEntry = new AtomicReference<>();
+
   public LayoutCache(LayoutReader reader, int maxSlotCount, Executor executor) {
     this(reader, maxSlotCount, executor, SUPERSEDED_IDLE_TIMEOUT);
   }
@@ -94,9 +98,7 @@ public final class LayoutCache {
    */
   public void loadLatest(ControlEpoch epoch, Shard homeShard) {
     EpochLayout layout = getLayout(epoch).join();
-    boolean isSmall = layout.countSlots() <= MAX_WHOLE_LAYOUT_BATCH_COUNT * maxSlotCount;
-    var _ = layout.loadShard(isSmall ? Shard.WHOLE : homeShard);
-    recentShards.asMap().keySet().forEach(layout::loadShard);
+    indexShards(layout, homeShard);
     Entry next = new Entry(epoch, layout);
     Entry previous = latestEntry;
     if (previous != null) {
@@ -106,6 +108,25 @@ public final class LayoutCache {
     latestEntry = next;
     supersededLayouts.invalidate(epoch);
     requestedLayouts.invalidate(epoch);
+    var _ =
+        unpublishedEntry.updateAndGet(
+            entry -> entry != null && entry.epoch().getNumber() > epoch.getNumber() ? entry : null);
+  }
+
+  /**
+   * Indexes a layout that control does not have yet, so that {@link #loadLatest} finds its slices.
+   * No query can use that layout itself.
+   */
+  public void loadUnpublished(ControlEpoch epoch, Shard homeShard) {
+    EpochLayout layout = readLayout(epoch);
+    unpublishedEntry.set(new Entry(epoch, layout));
+    indexShards(layout, homeShard);
+  }
+
+  private void indexShards(EpochLayout layout, Shard homeShard) {
+    boolean isSmall = layout.countSlots() <= MAX_WHOLE_LAYOUT_BATCH_COUNT * maxSlotCount;
+    var _ = layout.loadShard(isSmall ? Shard.WHOLE : homeShard);
+    recentShards.asMap().keySet().forEach(layout::loadShard);
   }
 
   /** Evicts the layouts of these epochs. A running query keeps its own reference. */

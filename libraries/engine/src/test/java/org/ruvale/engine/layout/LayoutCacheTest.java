@@ -88,6 +88,27 @@ class LayoutCacheTest {
   }
 
   @Test
+  void segmentThatWasIndexedBeforeItsPublicationIsNotReadAgain() {
+    LayoutCache cache = createCache(Duration.ofHours(1));
+    ByteString merged = writeSegment(2);
+    ControlEpoch second = createEpoch(2, List.of(merged), List.of());
+    cache.loadUnpublished(second.toBuilder().clearLayoutDigest().build(), Shard.WHOLE);
+    // A worker that lags loads the previous epoch in between.
+    cache.loadLatest(createEpoch(1, List.of(writeSegment(1)), List.of()), Shard.WHOLE);
+    System.gc();
+    assertThat(fileReads.count(merged)).isEqualTo(1);
+
+    cache.loadLatest(second, Shard.WHOLE);
+    WeakReference<Slice> slice = referenceSlice(cache, second);
+    assertThat(fileReads.count(merged)).isEqualTo(1);
+
+    cache.loadLatest(createEpoch(3, List.of(writeSegment(3)), List.of()), Shard.WHOLE);
+    cache.evictEpochs(Set.of(new EpochNumber(2)));
+    assertThat(isCollectable(slice)).isTrue();
+    assertThat(cache.countLatestSlots()).as("the cache is still reachable").isPositive();
+  }
+
+  @Test
   void workerReadsAndIndexesOnlyItsShardOfALargeLayout() {
     int personCount = 1_000_000;
     SegmentBuilder builder = new SegmentBuilder();

@@ -1,12 +1,17 @@
 package org.ruvale.shuffler.epoch;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
+import org.ruvale.config.Role;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.node.Failpoints;
+import org.ruvale.node.NodeContext;
 import org.ruvale.shuffler.layout.LayoutEditor;
 import org.ruvale.shuffler.layout.StoredRows;
+import org.ruvale.shuffler.layout.StoredSegment;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.mix.SiteUnavailableException;
 import org.ruvale.wire.ControlEpoch;
@@ -62,23 +67,28 @@ final class EpochCommitter {
     context.status().recordPhase("layout", startNanos);
     Failpoints.hit("shuffler.layout-replicated");
 
-    startNanos = System.nanoTime();
     boolean relinked = isNewGeneration || !generation.getModel().equals(before.getModel());
+    ControlEpoch proposed =
+        ControlEpoch.newBuilder()
+            .setNumber(previous.epoch().getNumber() + 1)
+            .addAllWatermarks(plan.getWatermarksList())
+            .setCutAtMillis(plan.getPlannedAtMillis())
+            // It must not fall, or an older description would decide the excluded sites.
+            .setConfigurationVersion(
+                Math.max(
+                    context.node().network().version(), previous.epoch().getConfigurationVersion()))
+            .setModelVersion(previous.epoch().getModelVersion() + (relinked ? 1 : 0))
+            .setLayout(manifest.toByteString())
+            .setKeyVersion(generation.getKeyVersion())
+            .build();
+    startNanos = System.nanoTime();
+    indexLayout(proposed, previous.epoch(), editor);
+    context.status().recordPhase("index", startNanos);
+
+    startNanos = System.nanoTime();
     ControlEpoch epoch =
         publishEpoch(
-            ControlEpoch.newBuilder()
-                .setNumber(previous.epoch().getNumber() + 1)
-                .addAllWatermarks(plan.getWatermarksList())
-                .setCutAtMillis(plan.getPlannedAtMillis())
-                // It must not fall, or an older description would decide the excluded sites.
-                .setConfigurationVersion(
-                    Math.max(
-                        context.node().network().version(),
-                        previous.epoch().getConfigurationVersion()))
-                .setModelVersion(previous.epoch().getModelVersion() + (relinked ? 1 : 0))
-                .setLayout(manifest.toByteString())
-                .setKeyVersion(generation.getKeyVersion())
-                .build(),
+            proposed,
             ShufflerState.newBuilder()
                 .setFormatVersion(LinkageRegisters.FORMAT_VERSION)
                 .setGeneration(generation)
@@ -89,6 +99,22 @@ final class EpochCommitter {
     context.status().recordPhase("publish", startNanos);
     Failpoints.hit("shuffler.epoch-published");
     return new PublishedState(epoch, draft.generation(), editor, draft.viewId(), true);
+  }
+
+  private void indexLayout(ControlEpoch proposed, ControlEpoch previous, LayoutEditor editor)
+      throws IOException, InterruptedException {
+    List<ByteString> oldDigests =
+        LayoutManifest.parseFrom(previous.getLayout()).getSegmentDigestsList();
+    long newSlotCount =
+        editor.listSegments().stream()
+            .filter(segment -> !oldDigests.contains(segment.getDigest()))
+            .mapToLong(StoredSegment::getTotalSlotCount)
+            .sum();
+    NodeContext node = context.node();
+    new WorkerIndexes(
+            Lists.transform(node.network().getNodes(Role.AGGREGATOR), node.channels()::getChannel),
+            WorkerIndexes.DEFAULT_TIMEOUT)
+        .indexLayout(proposed, newSlotCount);
   }
 
   /** Compares the stored layout with the ledger, and with what each site's last batch says. */

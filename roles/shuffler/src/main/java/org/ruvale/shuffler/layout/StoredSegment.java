@@ -36,7 +36,7 @@ public final class StoredSegment {
     return summary;
   }
 
-  ByteString getDigest() {
+  public ByteString getDigest() {
     return summary.getDigest();
   }
 
