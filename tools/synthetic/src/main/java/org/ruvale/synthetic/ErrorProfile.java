@@ -61,7 +61,7 @@ final class ErrorProfile {
       return pickElement(random, PLACEHOLDER_IDENTITIES);
     }
     String given = truth.givenName();
-    List<String> nicknames = Person.getGivenNames(truth.sex()).getNicknames(given);
+    List<String> nicknames = Country.STANDARD.getGivenNames(truth.sex()).getNicknames(given);
     if (!nicknames.isEmpty() && drawError(ErrorKind.NICKNAME, NICKNAME_RATE)) {
       given = pickElement(random, nicknames);
     }

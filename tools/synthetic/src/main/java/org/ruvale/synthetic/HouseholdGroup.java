@@ -24,6 +24,7 @@ final class HouseholdGroup {
 
   private static final double RELATED_TWIN_NAME_RATE = 0.1;
 
+  private final Country country;
   private final RandomGenerator random;
   private final RandomGenerator twinNameRandom;
   private final long firstId;
@@ -31,15 +32,16 @@ final class HouseholdGroup {
 
   private record Household(long id, String familyName, Address address) {}
 
-  private HouseholdGroup(long seed, long groupIndex) {
+  private HouseholdGroup(Country country, long seed, long groupIndex) {
+ this.country = country;
     random = Randomness.createStream(seed, Randomness.Purpose.HOUSEHOLD_GROUP, groupIndex);
     twinNameRandom = Randomness.createStream(seed, Randomness.Purpose.TWIN_NAMES, groupIndex);
     firstId = groupIndex * SIZE;
   }
 
   /** Returns the first {@code personCount} persons of a group. */
-  static List<Person> generatePersons(long seed, long groupIndex, int personCount) {
-    HouseholdGroup group = new HouseholdGroup(seed, groupIndex);
+  static List<Person> generatePersons(Country country, long seed, long groupIndex, int personCount) {
+    HouseholdGroup group = new HouseholdGroup(country, seed, groupIndex);
     while (group.persons.size() < personCount) {
       group.addHousehold();
     }
@@ -50,8 +52,8 @@ final class HouseholdGroup {
     Household household =
         new Household(
             firstId + persons.size(),
-            NameDistribution.FAMILY.sampleName(random),
-            Address.sampleAddress(random));
+            country.familyNames().sampleName(random),
+            country.geography().sampleAddress(random));
     double kind = random.nextDouble();
     if (kind < SINGLE_SHARE + COUPLE_SHARE) {
       double age = 19 + 50 * random.nextDouble() + 28 * random.nextDouble();
@@ -80,7 +82,7 @@ final class HouseholdGroup {
         siblingName =
             namesake
                 ? parentName
-                : Person.getGivenNames(sex).sampleNameOtherThan(siblingName, random);
+                : country.getGivenNames(sex).sampleNameOtherThan(siblingName, random);
         Person added = addPerson(household, siblingName, sex, birthDate, twins, namesake);
         if (namesake && son) {
           renamePerson(father, father.givenName(), "Sr");
@@ -99,7 +101,7 @@ final class HouseholdGroup {
       return;
     }
     if (first.sex().equals(second.sex())) {
-      String firstWord = Person.getGivenNames(first.sex()).sampleName(twinNameRandom);
+      String firstWord = country.getGivenNames(first.sex()).sampleName(twinNameRandom);
       renamePerson(first, firstWord + " " + first.givenName(), "");
       renamePerson(second, firstWord + " " + second.givenName(), "");
     } else if (first.sex().equals("male")) {
@@ -118,7 +120,7 @@ final class HouseholdGroup {
   }
 
   private Person addAdult(Household household, String sex, double age) {
-    String givenName = Person.getGivenNames(sex).sampleName(random);
+    String givenName = country.getGivenNames(sex).sampleName(random);
     return addPerson(household, givenName, sex, getBirthDate(age), false, false);
   }
 
@@ -130,7 +132,7 @@ final class HouseholdGroup {
       boolean twin,
       boolean namesake) {
     persons.add(
-        new Person(
+        new Person(country,
             firstId + persons.size(),
             household.id(),
             givenName,

@@ -63,13 +63,13 @@ final class IdentityVariants {
             person.householdId());
     middleName =
         drawBernoulli(random, MIDDLE_NAME_SHARE)
-            ? Person.getGivenNames(person.sex()).sampleName(random)
+            ? person.country().getGivenNames(person.sex()).sampleName(random)
             : "";
     secondSurname =
         drawBernoulli(household, SECOND_SURNAME_SHARE)
-            ? NameDistribution.FAMILY.sampleName(household)
+            ? person.country().familyNames().sampleName(household)
             : "";
-    motherName = NameDistribution.FEMALE.sampleName(household);
+    motherName = person.country().femaleNames().sampleName(household);
     hasOtherScript = drawBernoulli(household, OTHER_SCRIPT_SHARE);
     hasSharedPatientId = drawBernoulli(household, SHARED_PATIENT_ID_SHARE);
     temporaryNameStyle = household.nextInt(6);

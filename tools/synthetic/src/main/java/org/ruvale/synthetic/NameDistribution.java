@@ -1,5 +1,6 @@
 package org.ruvale.synthetic;
 
+import java.util.Arrays;
 import static org.ruvale.synthetic.Randomness.drawBernoulli;
 
 import com.google.common.base.Splitter;
@@ -19,20 +20,15 @@ import java.util.random.RandomGenerator;
  */
 final class NameDistribution {
   // A curve lists (rank, percent of persons) points, interpolated on logarithmic axes.
-  static final NameDistribution FAMILY =
-      new NameDistribution(
-          "family",
-          new double[][] {
-            {1, 1.0}, {10, 0.32}, {100, 0.078}, {1e3, 0.0125}, {1e4, 0.0012}, {2.5e5, 0.000027}
-          });
-  static final NameDistribution FEMALE =
-      new NameDistribution(
-          "female",
-          new double[][] {{1, 2.5}, {3, 1.1}, {10, 0.75}, {100, 0.21}, {1e3, 0.009}, {2e4, 1e-4}});
-  static final NameDistribution MALE =
-      new NameDistribution(
-          "male",
-          new double[][] {{1, 3.3}, {4, 2.6}, {10, 1.4}, {100, 0.19}, {1e3, 0.005}, {2e4, 5e-5}});
+  private static final double[][] FAMILY_CURVE = {
+    {1, 1.0}, {10, 0.32}, {100, 0.078}, {1e3, 0.0125}, {1e4, 0.0012}, {2.5e5, 0.000027}
+  };
+  private static final double[][] FEMALE_CURVE = {
+    {1, 2.5}, {3, 1.1}, {10, 0.75}, {100, 0.21}, {1e3, 0.009}, {2e4, 1e-4}
+  };
+  private static final double[][] MALE_CURVE = {
+    {1, 3.3}, {4, 2.6}, {10, 1.4}, {100, 0.19}, {1e3, 0.005}, {2e4, 5e-5}
+  };
 
   private static final double VARIANT_SHARE = 0.2;
   private static final double DOUBLE_NAME_SHARE = 0.15;
@@ -42,7 +38,7 @@ final class NameDistribution {
   private final Map<String, List<String>> nicknames = new HashMap<>();
   private final WeightedSampler sampler;
 
-  private NameDistribution(String kind, double[][] curve) {
+  private NameDistribution(String kind, double[][] curve, int scale) {
     Set<String> distinctNames = new LinkedHashSet<>();
     for (String line : ResourceLines.readLines(kind + "-names.txt")) {
       for (String entry : ResourceLines.splitWords(line)) {
@@ -52,7 +48,7 @@ final class NameDistribution {
       }
     }
     names.addAll(distinctNames);
-    double[] weights = interpolateWeights(curve);
+    double[] weights = extendTail(interpolateWeights(curve), curve, scale);
     NameComposer composer = new NameComposer(kind + "-name-parts.txt");
     RandomGenerator random = new SplittableRandom(kind.hashCode());
     while (names.size() < weights.length) {
@@ -62,6 +58,18 @@ final class NameDistribution {
       }
     }
     sampler = new WeightedSampler(weights);
+  }
+
+  static NameDistribution createFamilyNames(int scale) {
+    return new NameDistribution("family", FAMILY_CURVE, scale);
+  }
+
+  static NameDistribution createFemaleNames(int scale) {
+    return new NameDistribution("female", FEMALE_CURVE, scale);
+  }
+
+  static NameDistribution createMaleNames(int scale) {
+    return new NameDistribution("male", MALE_CURVE, scale);
   }
 
   String sampleName(RandomGenerator random) {
@@ -105,6 +113,34 @@ final class NameDistribution {
     return names.get((int) Math.pow(rankLimit, random.nextDouble()) - 1);
   }
 
+  /**
+   * Gives the last segment of the curve sqrt({@code scale}) times the ranks, as in Heaps' law. The
+   * segment keeps its slope and its total, so the more frequent names keep their frequencies.
+   */
+  private static double[] extendTail(double[] weights, double[][] curve, int scale) {
+    if (scale == 1) {
+      return weights;
+    }
+    double[] from = curve[curve.length - 2];
+    double slope = computeSlope(from, curve[curve.length - 1]);
+    int start = (int) from[0];
+    double[] extended = Arrays.copyOf(weights, (int) (weights.length * Math.sqrt(scale)));
+    for (int index = start; index < extended.length; index++) {
+      extended[index] = Math.pow(index + 1, slope);
+    }
+    double factor =
+        Arrays.stream(weights, start, weights.length).sum()
+            / Arrays.stream(extended, start, extended.length).sum();
+    for (int index = start; index < extended.length; index++) {
+      extended[index] *= factor;
+    }
+    return extended;
+  }
+
+  private static double computeSlope(double[] from, double[] to) {
+    return Math.log(to[1] / from[1]) / Math.log(to[0] / from[0]);
+  }
+
   /** Follows the curve, and scales the ranks after the first so that the total is 100 percent. */
   private static double[] interpolateWeights(double[][] curve) {
     double[] weights = new double[(int) curve[curve.length - 1][0]];
@@ -115,8 +151,7 @@ final class NameDistribution {
         segment++;
       }
       double[] from = curve[segment];
-      double[] to = curve[segment + 1];
-      double slope = Math.log(to[1] / from[1]) / Math.log(to[0] / from[0]);
+      double slope = computeSlope(from, curve[segment + 1]);
       weights[rank - 1] = from[1] * Math.pow(rank / from[0], slope);
       remainderSum += weights[rank - 1];
     }

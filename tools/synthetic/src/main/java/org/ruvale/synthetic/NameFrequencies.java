@@ -11,14 +11,14 @@ public final class NameFrequencies {
   private NameFrequencies() {}
 
   public static Map<String, Double> getFamilyNames() {
-    return NameDistribution.FAMILY.getFrequencies();
+    return Country.STANDARD.familyNames().getFrequencies();
   }
 
   /** Returns the frequencies among persons of every sex. */
   public static Map<String, Double> getGivenNames() {
     Map<String, Double> frequencies = new LinkedHashMap<>();
     for (var distribution :
-        new NameDistribution[] {NameDistribution.FEMALE, NameDistribution.MALE}) {
+        new NameDistribution[] {Country.STANDARD.femaleNames(), Country.STANDARD.maleNames()}) {
       distribution
           .getFrequencies()
           .forEach((name, frequency) -> frequencies.merge(name, frequency / 2, Double::sum));

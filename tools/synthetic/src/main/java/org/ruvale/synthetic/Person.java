@@ -10,7 +10,7 @@ import java.time.LocalDate;
  * @param suffix "Sr", "Jr" or empty
  */
 record Person(
-    long id,
+ Country country, long id,
     long householdId,
     String givenName,
     String familyName,
@@ -21,16 +21,13 @@ record Person(
     boolean namesake,
     String suffix) {
 
-  static NameDistribution getGivenNames(String sex) {
-    return sex.equals("male") ? NameDistribution.MALE : NameDistribution.FEMALE;
-  }
+  
 
   int getAgeOn(LocalDate date) {
     return birthDate.until(date).getYears();
   }
 
-  Person withResidence(String newFamilyName, Address newAddress) {
-    return new Person(
+  Person withResidence(String newFamilyName, Address newAddress) { return new Person(country,
         id,
         householdId,
         givenName,
@@ -43,8 +40,7 @@ record Person(
         suffix);
   }
 
-  Person withName(String newGivenName, String newSuffix) {
-    return new Person(
+  Person withName(String newGivenName, String newSuffix) { return new Person(country,
         id,
         householdId,
         newGivenName,

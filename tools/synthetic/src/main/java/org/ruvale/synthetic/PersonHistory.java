@@ -292,7 +292,7 @@ final class PersonHistory {
     person =
         person.withResidence(
             profile.drawError(ErrorKind.FAMILY_NAME_CHANGED, nameChangeRate * eventFactor)
-                ? NameDistribution.FAMILY.sampleNameOtherThan(person.familyName(), random)
+                ? person.country().familyNames().sampleNameOtherThan(person.familyName(), random)
                 : person.familyName(),
             profile.drawError(ErrorKind.MOVED, ErrorProfile.MOVE_RATE * eventFactor)
                 ? person.address().sampleDestination(random)
