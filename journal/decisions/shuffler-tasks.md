@@ -52,3 +52,40 @@ A former holder that returned from a partition began to load the newer epoch bef
 - The first form of the relink's shuffle kept 7,000 buffered bucket files on each shuffler, where one failed write spoils all earlier ones. It
   was not built. A run is one file, so a lost shuffler's runs are pulled again and no others. Runs are deleted only at the end, which adds
   up to 300 bytes a record to the peak disk use of a relink on one machine.
+
+## Limits below a billion records
+
+The figures are from one shuffler in one process with 4 threads, on 42M serials in 15M random clusters. Each is one run, at a machine load of about 55.
+
+| change | before | after |
+|---|---|---|
+| Workers add their responses to the cluster set without a lock, in pages of one cluster size | one lock for every cluster; arrays of up to 0.9 GB that grew by copying | the lock covers only the bits of the seeds. Not timed with many linkers |
+| Each batch's slots are sorted in its own task, and buckets are built in parallel | first layout 47 core-s, with sorting and building on one thread | 37 core-s, and the same digest. With 4 threads both took 11 s, so the gain in elapsed time needs more cores |
+| Person ids go to a segment's builder as differences | 4 to 5 bytes each | 1 byte: by calculation 0.6 of the 2.6 GB that leave the holder at 420M |
+| The row directory | a relink's layout took 41 s and 76 core-s; 21 batches each scanned 42M rows | 21 s and 68 core-s, which now grow linearly |
+| Row sets are lists of differences | one bit for each row of the network, so a message failed above 537M rows | about a byte for each row of the set |
+
+The holder's own thread took 1.3 to 1.8 s for the first layout and 3.5 s for the relink, or 40 and 85 ns a record. It assigns the ids in order, while
+segments are already being built. What bounds a first layout at 420M is probably the holder's link, with 2 GB of clusters, and the copies of seven full segments.
+
+| option for the join of a relink | outcome |
+|---|---|
+| an index for each segment | rejected on paper. Every batch would still go to every segment: 144 GB at a billion records |
+| look a cluster up in the bucket of its size, by its first row | rejected on paper. A key rotation changes the first rows, and merged segments have all sizes |
+| segments write a file for each partition | rejected on paper. The loss of one shuffler would lose the relink's result, unless the files were copied too |
+| **partitions that their owners pull and cache** | chosen. They are functions of immutable files, as all tasks are |
+
+A scan is cheaper for few batches. At 21 batches the directory took 11% less CPU, so the limit is 16.
+
+## Erasing removed encodings
+
+A relink from all sites erased them, once a fifth were removed. At a billion records that needs 200 reachable sites and twice the linkers' disks.
+A linker now rewrites a shard by itself. Frames keep their mix ids, so the two copies of a shard need not agree on what they have erased, and a copy can mix frames of both.
+
+That needs clusters to ignore removed records entirely. One rule did not: a shared identity in an oversized block counted removed records towards its minimum of 128.
+So an incremental epoch could differ from a relink. It now counts the live ones.
+
+An erased encoding is one zero byte, and not empty, since tests have empty ones. A search that reaches one fails, and starts a relink. Otherwise a restored epoch could turn
+that record into a person of its own.
+
+The quality sample moved behind the publication in the same change. It took 12 to 15 core-s of the linkers, in the first epoch and after each 5% of change.

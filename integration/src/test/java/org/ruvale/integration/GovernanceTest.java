@@ -194,7 +194,7 @@ class GovernanceTest {
   @Test
   void onlyOperatorsSeeTheLinkageEstimates() throws Exception {
     runSuccessfully("project create estimates --epsilon 1");
-    JsonNode status = fetchLinkageStatus();
+    JsonNode status = waitForLinkageStatus(linkage -> linkage.has("estimated_recall"));
 
     JsonNode linkage =
         addMember("estimates", "ada").runQuery(createQuery("0.5")).parseBody().path("linkage");

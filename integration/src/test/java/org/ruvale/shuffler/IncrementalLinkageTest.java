@@ -3,15 +3,18 @@ package org.ruvale.shuffler;
 import static com.google.common.collect.Iterables.getOnlyElement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.ruvale.linkage.EncodingLayout.ENTRY_BYTES;
 import static org.ruvale.shuffler.TestEncodings.createEncoding;
 
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -200,6 +203,59 @@ class IncrementalLinkageTest {
         linkage.publishDraft(linkage.linkNewRows());
         assertThat(linkage.readPersons().keySet()).isEqualTo(relinkFromScratch(linkage));
       }
+    }
+  }
+
+  /** Copies differ in what they have erased, since one linker misses each compaction. */
+  @ParameterizedTest(name = "seed {0}, {1} in the large block")
+  @CsvSource({"41,0.9", "42,0.28"})
+  void equalsRelinkAfterCompactions(long seed, double largeBlockShare) throws Exception {
+    Random random = new Random(seed);
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 3, 300)) {
+      for (int epoch = 0; epoch < 6; epoch++) {
+        appendRows(random, epoch == 0 ? 2000 : 200, 600, largeBlockShare);
+        linkage.publishDraft(linkage.linkNewRows());
+        assertThat(linkage.readPersons().keySet()).isEqualTo(relinkFromScratch(linkage));
+
+        appendRows(random, 20, 600, largeBlockShare);
+        var _ = linkage.linkNewRows(); // Its mixes follow the published position in the shards.
+        String linker = linkage.linkerNames.get(epoch % 3);
+        linkage.stopLinker(linker);
+        linkage.compactShards();
+        linkage.startLinker(linker);
+      }
+    }
+  }
+
+  @Test
+  void compactionErasesExactlyTheDisclosedRemovalsWithoutASite() throws Exception {
+    Random random = new Random(43);
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 1, 300)) {
+      IntStream.range(0, 600)
+          .forEach(id -> sites.appendRow(id, createEncoding(id, 0, random, id / 2)));
+      linkage.publishDraft(linkage.linkNewRows());
+      Map<Long, byte[]> encodings = sites.getLiveEncodings();
+      Callable<Draft> earlierRefit = linkage.builder.prepareRefit(linkage.generation, 1);
+      IntStream.range(0, 300).forEach(id -> sites.appendRow(id, null));
+      linkage.publishDraft(linkage.linkNewRows(Map.of(0, 0L)));
+      Set<Long> liveRowIds = sites.getLiveEncodings().keySet();
+      sites.beforePull =
+          () -> {
+            throw new IllegalStateException("the site is unreachable");
+          };
+
+      linkage.compactShards();
+
+      ByteArrayOutputStream files = new ByteArrayOutputStream();
+      for (Path path : MoreFiles.listFiles(linkage.getShardDirectory("linker-1"))) {
+        Files.copy(path, files);
+      }
+      byte[] content = files.toByteArray();
+      encodings.forEach((rowId, encoding) ->
+          assertThat(Bytes.indexOf(content, Arrays.copyOf(encoding, ENTRY_BYTES)) >= 0)
+              .as("row %x is stored", rowId)
+              .isEqualTo(liveRowIds.contains(rowId) || RowIds.getSiteIndex(rowId) == 0));
+      assertThatThrownBy(earlierRefit::call).isInstanceOf(LinkJob.ErasedRecordException.class);
     }
   }
 

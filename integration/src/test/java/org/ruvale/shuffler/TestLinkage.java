@@ -166,6 +166,11 @@ final class TestLinkage implements AutoCloseable {
     viewId = draft.viewId();
   }
 
+  /** Erases the removed records from all shards of the linkers that have the published view. */
+  void compactShards() throws Exception {
+    linkerClient.compactShards(viewId, 1);
+  }
+
   /** Replaces the state in memory with what a successor would load from the files. */
   void reloadState() throws Exception {
     editor.close();

@@ -2,8 +2,10 @@ package org.ruvale.layout;
 
 import com.google.common.collect.ImmutableList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Collects persons and arranges them in the buckets of one segment. */
 public final class SegmentBuilder {
@@ -17,18 +19,27 @@ public final class SegmentBuilder {
     totalSlotCount += slotCount;
   }
 
+  /** Adds the persons of {@code other}, which must not be used afterwards. */
+  public void addPersons(SegmentBuilder other) {
+    other.bucketBuilders.forEach((slotCount, bucket) ->
+        bucketBuilders.merge(slotCount, bucket, BucketBuilder::appendPersons));
+    totalSlotCount += other.totalSlotCount;
+  }
+
   public long getTotalSlotCount() {
     return totalSlotCount;
   }
 
   public ImmutableList<Bucket> buildBuckets() {
-    ImmutableList.Builder<Bucket> buckets = ImmutableList.builder();
-    int firstPersonIndex = 0;
-    for (BucketBuilder builder : bucketBuilders.values()) {
-      buckets.add(builder.buildBucket(firstPersonIndex));
-      firstPersonIndex += builder.personCount;
+    List<BucketBuilder> builders = List.copyOf(bucketBuilders.values());
+    int[] firstPersonIndexes = new int[builders.size() + 1];
+    for (int index = 0; index < builders.size(); index++) {
+      firstPersonIndexes[index + 1] = firstPersonIndexes[index] + builders.get(index).personCount;
     }
-    return buckets.build();
+    return IntStream.range(0, builders.size())
+        .parallel()
+        .mapToObj(index -> builders.get(index).buildBucket(firstPersonIndexes[index]))
+        .collect(ImmutableList.toImmutableList());
   }
 
   private static final class BucketBuilder {
@@ -43,14 +54,32 @@ public final class SegmentBuilder {
     }
 
     void addPerson(long personId, long[] rowIds) {
-      if (personCount == personIds.length) {
-        personIds = Arrays.copyOf(personIds, 2 * personCount);
-        personMajorRowIds = Arrays.copyOf(personMajorRowIds, 2 * personCount * slotCount);
-      }
+      ensureCapacity(personCount + 1);
       int offset = personCount * slotCount;
       System.arraycopy(rowIds, 0, personMajorRowIds, offset, rowIds.length);
       Arrays.fill(personMajorRowIds, offset + rowIds.length, offset + slotCount, RowIds.PADDING);
       personIds[personCount++] = personId;
+    }
+
+    BucketBuilder appendPersons(BucketBuilder other) {
+      ensureCapacity(personCount + other.personCount);
+      System.arraycopy(other.personIds, 0, personIds, personCount, other.personCount);
+      System.arraycopy(
+          other.personMajorRowIds,
+          0,
+          personMajorRowIds,
+          personCount * slotCount,
+          other.personCount * slotCount);
+      personCount += other.personCount;
+      return this;
+    }
+
+    private void ensureCapacity(int minPersonCount) {
+      if (minPersonCount > personIds.length) {
+        int capacity = Math.max(minPersonCount, 2 * personIds.length);
+        personIds = Arrays.copyOf(personIds, capacity);
+        personMajorRowIds = Arrays.copyOf(personMajorRowIds, capacity * slotCount);
+      }
     }
 
     Bucket buildBucket(int firstPersonIndex) {
@@ -58,14 +87,16 @@ public final class SegmentBuilder {
       short[] siteIndexes = new short[personCount * slotCount];
       int[] rowIndexes = new int[personCount * slotCount];
       int[] order = sortByFirstRow();
-      for (int person = 0; person < personCount; person++) {
-        sortedIds[person] = personIds[order[person]];
-        for (int slot = 0; slot < slotCount; slot++) {
-          long rowId = personMajorRowIds[order[person] * slotCount + slot];
-          siteIndexes[slot * personCount + person] = (short) RowIds.getSiteIndex(rowId);
-          rowIndexes[slot * personCount + person] = RowIds.getRowIndex(rowId);
-        }
-      }
+      IntStream.range(0, personCount)
+          .parallel()
+          .forEach(person -> {
+            sortedIds[person] = personIds[order[person]];
+            for (int slot = 0; slot < slotCount; slot++) {
+              long rowId = personMajorRowIds[order[person] * slotCount + slot];
+              siteIndexes[slot * personCount + person] = (short) RowIds.getSiteIndex(rowId);
+              rowIndexes[slot * personCount + person] = RowIds.getRowIndex(rowId);
+            }
+          });
       return new Bucket(slotCount, firstPersonIndex, sortedIds, siteIndexes, rowIndexes);
     }
 
@@ -85,11 +116,10 @@ public final class SegmentBuilder {
         long rowId = personMajorRowIds[person * slotCount];
         keys[siteEnds[RowIds.getSiteIndex(rowId)]++] = rowId << 32 | person;
       }
-      int start = 0;
-      for (int end : siteEnds) {
-        Arrays.parallelSort(keys, start, end);
-        start = end;
-      }
+      int[] ends = siteEnds;
+      IntStream.range(0, ends.length)
+          .parallel()
+          .forEach(site -> Arrays.parallelSort(keys, site == 0 ? 0 : ends[site - 1], ends[site]));
       return Arrays.stream(keys).mapToInt(key -> (int) key).toArray();
     }
   }

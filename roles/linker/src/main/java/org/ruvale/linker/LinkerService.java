@@ -24,6 +24,7 @@ import org.ruvale.linker.shard.ShardStore;
 import org.ruvale.linker.shard.Sharding;
 import org.ruvale.linker.shard.StagedMix;
 import org.ruvale.node.Failpoints;
+import org.ruvale.wire.LinkerCompactRequest;
 import org.ruvale.wire.LinkerCopyRequest;
 import org.ruvale.wire.LinkerEmpty;
 import org.ruvale.wire.LinkerFitRequest;
@@ -162,6 +163,18 @@ final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {
           Shard shard = store.getOrCreateShard(request.getGeneration(), request.getShard());
           ShardCopier.copyShard(shard, request.getShard(), peers.apply(request.getSource()));
           Failpoints.hit("linker.shard-copied");
+          return EMPTY;
+        });
+  }
+
+  @Override
+  public void compactShards(LinkerCompactRequest request, StreamObserver<LinkerEmpty> observer) {
+    sendFenced(
+        request.getLeaseToken(),
+        observer,
+        () -> {
+          View view = getView(request.getViewId());
+          store.compactShards(view.getPosition(), view::isRemoved, request.getMinRecordCount());
           return EMPTY;
         });
   }

@@ -12,7 +12,7 @@ import org.ruvale.linker.shard.Sharding;
 
 /** Reads what linkers have stored from their data directories. For the privacy evaluation. */
 public final class OfflineEncodings {
-  /** Receives stored records, removed ones included. */
+  /** Receives stored records, removed ones included. An erased one has no entries. */
   public interface EncodingVisitor {
     void visitEncoding(int serial, int mixIndex, byte[] encoding);
   }

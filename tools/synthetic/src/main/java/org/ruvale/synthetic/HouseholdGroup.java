@@ -33,14 +33,15 @@ final class HouseholdGroup {
   private record Household(long id, String familyName, Address address) {}
 
   private HouseholdGroup(Country country, long seed, long groupIndex) {
- this.country = country;
+    this.country = country;
     random = Randomness.createStream(seed, Randomness.Purpose.HOUSEHOLD_GROUP, groupIndex);
     twinNameRandom = Randomness.createStream(seed, Randomness.Purpose.TWIN_NAMES, groupIndex);
     firstId = groupIndex * SIZE;
   }
 
   /** Returns the first {@code personCount} persons of a group. */
-  static List<Person> generatePersons(Country country, long seed, long groupIndex, int personCount) {
+  static List<Person> generatePersons(
+      Country country, long seed, long groupIndex, int personCount) {
     HouseholdGroup group = new HouseholdGroup(country, seed, groupIndex);
     while (group.persons.size() < personCount) {
       group.addHousehold();
@@ -132,7 +133,8 @@ final class HouseholdGroup {
       boolean twin,
       boolean namesake) {
     persons.add(
-        new Person(country,
+        new Person(
+            country,
             firstId + persons.size(),
             household.id(),
             givenName,

@@ -1,10 +1,10 @@
 package org.ruvale.synthetic;
 
-import java.util.Arrays;
 import static org.ruvale.synthetic.Randomness.drawBernoulli;
 
 import com.google.common.base.Splitter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -51,8 +51,9 @@ final class NameDistribution {
     double[] weights = extendTail(interpolateWeights(curve), curve, scale);
     NameComposer composer = new NameComposer(kind + "-name-parts.txt");
     RandomGenerator random = new SplittableRandom(kind.hashCode());
+    int standardCount = (int) curve[curve.length - 1][0];
     while (names.size() < weights.length) {
-      String name = createTailName(composer, random);
+      String name = createTailName(composer, names.size() >= standardCount, random);
       if (distinctNames.add(name)) {
         names.add(name);
       }
@@ -97,7 +98,7 @@ final class NameDistribution {
     return frequencies;
   }
 
-  private String createTailName(NameComposer composer, RandomGenerator random) {
+  private String createTailName(NameComposer composer, boolean isSpliced, RandomGenerator random) {
     if (drawBernoulli(random, VARIANT_SHARE)) {
       return Typos.respellPhonetically(pickFrequentName(names.size(), random), random);
     }
@@ -106,7 +107,13 @@ final class NameDistribution {
           + (random.nextBoolean() ? "-" : " ")
           + pickFrequentName(FIRST_DOUBLE_NAME_RANK, random);
     }
-    return composer.composeName(random);
+    String name = composer.composeName(random);
+    if (!isSpliced) {
+      return name;
+    }
+    // The composer has too few names for a larger tail, which double names would then fill.
+    String other = composer.composeName(random);
+    return name.substring(0, (name.length() + 1) / 2) + other.substring(other.length() / 2);
   }
 
   private String pickFrequentName(int rankLimit, RandomGenerator random) {

@@ -10,7 +10,8 @@ import java.time.LocalDate;
  * @param suffix "Sr", "Jr" or empty
  */
 record Person(
- Country country, long id,
+    Country country,
+    long id,
     long householdId,
     String givenName,
     String familyName,
@@ -21,13 +22,13 @@ record Person(
     boolean namesake,
     String suffix) {
 
-  
-
   int getAgeOn(LocalDate date) {
     return birthDate.until(date).getYears();
   }
 
-  Person withResidence(String newFamilyName, Address newAddress) { return new Person(country,
+  Person withResidence(String newFamilyName, Address newAddress) {
+    return new Person(
+        country,
         id,
         householdId,
         givenName,
@@ -40,7 +41,9 @@ record Person(
         suffix);
   }
 
-  Person withName(String newGivenName, String newSuffix) { return new Person(country,
+  Person withName(String newGivenName, String newSuffix) {
+    return new Person(
+        country,
         id,
         householdId,
         newGivenName,

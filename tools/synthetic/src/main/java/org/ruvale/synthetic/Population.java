@@ -83,7 +83,8 @@ public record Population(
     for (long id = start; id < end; id += HouseholdGroup.SIZE) {
       int groupSize = (int) Math.min(HouseholdGroup.SIZE, end - id);
       for (Person person :
-          HouseholdGroup.generatePersons(Country.getCountry(personCount), seed, id / HouseholdGroup.SIZE, groupSize)) {
+          HouseholdGroup.generatePersons(
+              Country.getCountry(personCount), seed, id / HouseholdGroup.SIZE, groupSize)) {
         records.addAll(PersonHistory.simulateHistory(person, network, this).getRecords());
       }
     }
@@ -121,7 +122,8 @@ public record Population(
 
   Person generatePerson(long personId) {
     int position = (int) (personId % HouseholdGroup.SIZE);
-    return HouseholdGroup.generatePersons(Country.getCountry(personCount), seed, personId / HouseholdGroup.SIZE, position + 1)
+    return HouseholdGroup.generatePersons(
+            Country.getCountry(personCount), seed, personId / HouseholdGroup.SIZE, position + 1)
         .getLast();
   }
 }

@@ -2,6 +2,7 @@ package org.ruvale.linker.search;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
+import io.grpc.Status;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.linkage.Encodings;
 import org.ruvale.linkage.SharedIdentities;
 import org.ruvale.linker.search.SortedNeighbourhoods.Group;
+import org.ruvale.linker.shard.Frame;
 import org.ruvale.linker.shard.ShardReader;
 import org.ruvale.linker.shard.Sharding;
 
@@ -84,6 +86,7 @@ final class ComponentSearch {
     }
     while (!frontier.isEmpty()) {
       graph.loadEncodings(shards);
+      frontier.forEach((int node) -> requireEncoding(node));
       frontier.removeIf((int node) -> joinRepresentative(node));
       int[] nodes = frontier.toIntArray();
       frontier = new IntArrayList();
@@ -93,6 +96,15 @@ final class ComponentSearch {
       for (int index = 0; index < nodes.length; index++) {
         expandNode(nodes[index], blocksByNode[index]);
       }
+    }
+  }
+
+  /** Fails for a view from before a compaction, such as that of a restored epoch. */
+  private void requireEncoding(int node) {
+    if (Frame.isErased(graph.getEncoding(node))) {
+      throw Status.DATA_LOSS
+          .withDescription("The view needs a record that a compaction has erased")
+          .asRuntimeException();
     }
   }
 

@@ -162,7 +162,9 @@ final class SortedNeighbourhoods {
   LongSet findSharedIdentities(IntPredicate isIncluded) {
     var recordCounts = new Long2IntOpenHashMap();
     for (Group group : orders[0]) {
-      recordCounts.addTo(group.identityKey(), group.serials().length);
+      for (int serial : group.serials()) {
+        recordCounts.addTo(group.identityKey(), isIncluded.test(serial) ? 1 : 0);
+      }
     }
     recordCounts.remove(SharedIdentities.NO_IDENTITY);
     Long2ObjectMap<LongSet> patientTokens = new Long2ObjectOpenHashMap<>();

@@ -70,6 +70,10 @@ public final class View {
     return splitBlocks;
   }
 
+  public boolean isRemoved(int serial) {
+    return removals.get(serial);
+  }
+
   boolean isLive(int serial) {
     return serial < serialCount && !removals.get(serial);
   }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -14,10 +15,16 @@ import java.util.zip.CRC32C;
  * entries  int block key in the shard, int serial
  * records  short encoding size, int checksum of the encoding, the encoding; in serial order
  * </pre>
+ *
+ * <p>An erased record has no entries, and an encoding of one zero byte.
  */
 public record Frame(byte[] bytes) {
   static final int HEADER_BYTES = 24;
   public static final int RECORD_HEADER_BYTES = Short.BYTES + Integer.BYTES;
+
+  /** No encoding has this size, which is less than one entry. */
+  static final int ERASED_ENCODING_BYTES = 1;
+
   private static final int CHECKED_OFFSET = 2 * Integer.BYTES;
   private static final int ENTRY_BYTES = 2 * Integer.BYTES;
 
@@ -48,6 +55,35 @@ public record Frame(byte[] bytes) {
     return checksum == computeChecksum(encoding, 0, encoding.length)
         ? Optional.of(encoding)
         : Optional.empty();
+  }
+
+  public static boolean isErased(byte[] encoding) {
+    return encoding.length == ERASED_ENCODING_BYTES;
+  }
+
+  /**
+   * Returns this frame without the entries and encodings of the removed serials.
+   *
+   * @param firstSerial that of the frame's first record
+   */
+  Frame eraseRecords(int firstSerial, IntPredicate isRemoved) {
+    // An empty encoding grows when it is erased.
+    Builder builder = new Builder(bytes.length + bytes.length / RECORD_HEADER_BYTES);
+    for (long entry : readEntries()) {
+      if (!isRemoved.test((int) entry)) {
+        builder.addEntry((int) (entry >> Integer.SIZE), (int) entry);
+      }
+    }
+    int[] nextSerial = {firstSerial};
+    forEachRecord((offset, size) -> {
+      if (isRemoved.test(nextSerial[0])) {
+        builder.addRecord(new byte[ERASED_ENCODING_BYTES], ERASED_ENCODING_BYTES);
+      } else {
+        builder.records.put(bytes, offset, size);
+      }
+      nextSerial[0] += Sharding.SHARD_COUNT;
+    });
+    return builder.buildFrame(getMixId(), getSerialCount());
   }
 
   public long getMixId() {
@@ -92,7 +128,11 @@ public record Frame(byte[] bytes) {
     private final ByteBuffer records;
 
     Builder(int maxRecordCount, int maxEncodingBytes) {
-      records = ByteBuffer.allocate(maxRecordCount * (RECORD_HEADER_BYTES + maxEncodingBytes));
+      this(maxRecordCount * (RECORD_HEADER_BYTES + maxEncodingBytes));
+    }
+
+    private Builder(int maxRecordBytes) {
+      records = ByteBuffer.allocate(maxRecordBytes);
     }
 
     void addEntry(int keyInShard, int serial) {

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.ruvale.linkage.EncodingLayout;
@@ -18,12 +19,15 @@ import org.ruvale.linkage.EncodingLayout;
 public final class FrameFile implements Closeable {
   public static final int FIRST_FRAME_OFFSET = Long.BYTES;
 
-  /** "ruvlnk", a byte for the encoding version, and one for the file version 1. */
-  private static final long FORMAT = 0x7275766c6e6b_0001L | ((long) EncodingLayout.VERSION << 8);
+  /** "ruvlnk", a byte for the encoding version, and one for the file version 2. */
+  private static final long FORMAT = 0x7275766c6e6b_0002L | ((long) EncodingLayout.VERSION << 8);
+
+  /** A file of version 1 differs only in that it has no erased records. */
+  private static final long PREVIOUS_FORMAT = FORMAT - 1;
 
   private static final int MAX_FRAME_BYTES = 128 << 20;
 
-  private final Path path;
+  private Path path;
   private final FileChannel channel;
   private boolean directorySynced;
 
@@ -36,8 +40,11 @@ public final class FrameFile implements Closeable {
   static FrameFile open(Path path) throws IOException {
     FrameFile file = new FrameFile(path, FileChannel.open(path, CREATE, READ, WRITE));
     ByteBuffer format = file.readBytes(ByteBuffer.allocate(Long.BYTES), 0);
-    if (format.remaining() < Long.BYTES || format.getLong() != FORMAT) {
-      file.truncateTo(0);
+    long storedFormat = format.remaining() < Long.BYTES ? 0 : format.getLong();
+    if (storedFormat != FORMAT) {
+      if (storedFormat != PREVIOUS_FORMAT) {
+        file.truncateTo(0);
+      }
       file.writeBytes(ByteBuffer.allocate(Long.BYTES).putLong(FORMAT).array(), 0);
     }
     return file;
@@ -104,6 +111,15 @@ public final class FrameFile implements Closeable {
       }
       directorySynced = true;
     }
+  }
+
+  /** Syncs this file, and renames it atomically to the path of {@code other}, which it closes. */
+  void replaceFile(FrameFile other) throws IOException {
+    channel.force(false);
+    // A crash before the next sync of the directory restores the other file, with the same mixes.
+    path = Files.move(path, other.path, StandardCopyOption.ATOMIC_MOVE);
+    directorySynced = false;
+    other.close();
   }
 
   void deleteFile() throws IOException {

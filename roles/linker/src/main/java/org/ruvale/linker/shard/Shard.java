@@ -1,40 +1,47 @@
 package org.ruvale.linker.shard;
 
+import com.google.common.collect.Iterables;
 import io.grpc.Status;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.IntPredicate;
 import org.ruvale.wire.LinkerPosition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One copy of a virtual shard: an append-only file of frames, with its block index and record
- * offsets in memory. Every operation names a position and checks that the shard has it, so an old,
- * truncated or diverged copy never answers. Thread-safe.
+ * One copy of a virtual shard: a file of frames that only a compaction rewrites, with its block
+ * index and record offsets in memory. Every operation names a position and checks that the shard
+ * has it, so an old, truncated or diverged copy never answers. Thread-safe.
  */
 public final class Shard {
   private static final Logger LOGGER = LoggerFactory.getLogger(Shard.class);
   private static final int RECORD_SIZE_BITS = 12;
+  private static final int COMPACTION_BATCH_BYTES = 8 << 20;
 
   /** The state of the shard after one mix. */
   private record Boundary(long mixId, int serialCount, long fileSize, int recordCount) {}
 
   private final long generation;
-  private final FrameFile file;
+
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
-  private final List<Boundary> boundaries = new ArrayList<>();
-  private final BlockIndex blockIndex = new BlockIndex();
+
+  // A compaction replaces these four under the write lock.
+  private FrameFile file;
+  private List<Boundary> boundaries = new ArrayList<>();
+  private BlockIndex blockIndex = new BlockIndex();
 
   /** For each record, its file offset and then its size in the low bits. */
-  private final LongArrayList recordLocations = new LongArrayList();
+  private LongArrayList recordLocations = new LongArrayList();
 
   private volatile boolean synced;
 
@@ -177,13 +184,78 @@ public final class Shard {
     throw discardFrom(offset);
   }
 
+  /** Returns how many removed records of this shard still have their encoding. */
+  int countErasableRecords(int shard, IntPredicate isRemoved) {
+    lock.readLock().lock();
+    try {
+      int recordCount = 0;
+      for (int index = 0; index < recordLocations.size(); index++) {
+        long size = recordLocations.getLong(index) & ((1 << RECORD_SIZE_BITS) - 1);
+        if (size != Frame.RECORD_HEADER_BYTES + Frame.ERASED_ENCODING_BYTES
+            && isRemoved.test(index * Sharding.SHARD_COUNT + shard)) {
+          recordCount++;
+        }
+      }
+      return recordCount;
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+
+  /**
+   * Rewrites the shard without the encodings and index entries of the removed serials, which all
+   * precede {@code position}. It keeps every position. Reads and appends wait only while the frames
+   * after {@code position} are copied.
+   */
+  void eraseRecords(int shard, LinkerPosition position, IntPredicate isRemoved, Path temporaryPath)
+      throws IOException {
+    Files.deleteIfExists(temporaryPath);
+    Shard target = new Shard(generation, temporaryPath);
+    try {
+      copyFrames(target, position.getMixCount(), shard, isRemoved);
+      target.flushShard();
+      lock.writeLock().lock();
+      try {
+        requirePosition(position);
+        copyFrames(target, boundaries.size() - 1, shard, isRemoved);
+        target.file.replaceFile(file);
+        file = target.file;
+        boundaries = target.boundaries;
+        blockIndex = target.blockIndex;
+        recordLocations = target.recordLocations;
+        synced = false;
+      } finally {
+        lock.writeLock().unlock();
+      }
+    } catch (IOException | RuntimeException e) {
+      target.closeShard(true);
+      throw e;
+    }
+    flushShard();
+  }
+
+  /** Appends frames to {@code target} until it has {@code mixCount} of them. */
+  private void copyFrames(Shard target, int mixCount, int shard, IntPredicate isRemoved)
+      throws IOException {
+    for (int missingCount; (missingCount = mixCount + 1 - target.boundaries.size()) > 0; ) {
+      List<Frame> frames = readFrames(target.getRecentPosition(0), COMPACTION_BATCH_BYTES);
+      if (frames.isEmpty()) {
+        throw new IOException("Shard " + shard + " was truncated during its compaction");
+      }
+      for (Frame frame : Iterables.limit(frames, missingCount)) {
+        int firstSerial = target.recordLocations.size() * Sharding.SHARD_COUNT + shard;
+        target.appendFrame(target.getRecentPosition(0), frame.eraseRecords(firstSerial, isRemoved));
+      }
+    }
+  }
+
   /** Closes the shard, after which it has no position. */
   void closeShard(boolean deleteFile) throws IOException {
     lock.writeLock().lock();
-    try (file) {
+    try (FrameFile closedFile = file) {
       boundaries.clear();
       if (deleteFile) {
-        file.deleteFile();
+        closedFile.deleteFile();
       }
     } finally {
       lock.writeLock().unlock();

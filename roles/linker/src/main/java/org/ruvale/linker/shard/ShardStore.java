@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 /** The shards of one linker, of any generation. Thread-safe. */
 public final class ShardStore implements Closeable {
   public static final String DIRECTORY_NAME = "shards";
+  private static final String COMPACTED_FILE_NAME = "compacted.tmp";
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardStore.class);
 
   /** A shard that is being sorted holds its new entries twice. */
@@ -62,6 +64,7 @@ public final class ShardStore implements Closeable {
   /** Verifies and indexes the files of an earlier run. */
   public void loadShards() throws IOException {
     Files.createDirectories(directory);
+    Files.deleteIfExists(directory.resolve(COMPACTED_FILE_NAME));
     ShardId.listShards(directory).stream()
         .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_SHARDS, id -> Map.entry(id, openShard(id))))
         .forEach(entry -> shards.put(entry.getKey(), entry.getValue()));
@@ -119,6 +122,23 @@ public final class ShardStore implements Closeable {
                 }))
         .mapToLong(bit -> bit)
         .sum();
+  }
+
+  /**
+   * Erases the removed records from each shard that has {@code position} and at least {@code
+   * minRecordCount} of them. It rewrites one shard at a time, which bounds the further disk and
+   * memory.
+   */
+  public synchronized void compactShards(
+      LinkerPosition position, IntPredicate isRemoved, int minRecordCount) throws IOException {
+    for (int index : Sharding.listShards(locateShards(position))) {
+      Shard shard = getShard(position, index);
+      int recordCount = shard.countErasableRecords(index, isRemoved);
+      if (recordCount >= minRecordCount) {
+        shard.eraseRecords(index, position, isRemoved, directory.resolve(COMPACTED_FILE_NAME));
+        LOGGER.info("Erased {} removed records from shard {}", recordCount, index);
+      }
+    }
   }
 
   /** Deletes the shards that are not in the mask of their generation. */

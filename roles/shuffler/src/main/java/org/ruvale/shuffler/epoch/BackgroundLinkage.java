@@ -26,11 +26,11 @@ final class BackgroundLinkage implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundLinkage.class);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
 
-  /** A relink also erases the encodings of removed records, once they are this many. */
-  private static final int MIN_PURGED_RECORD_COUNT = 100_000;
+  /** Only a relink frees the serials of removed records. It starts with a quarter of all left. */
+  private static final int MAX_SERIAL_COUNT = Integer.MAX_VALUE / 4 * 3;
 
   /** Leaves the other workers to epochs, while epochs do not wait for the task. */
-  private static final double WORKER_FRACTION = 0.2;
+  static final double WORKER_FRACTION = 0.2;
 
   /** A finished task, which can catch up with {@code watermarks} and be published. */
   record Result(Draft draft, List<ControlWatermark> watermarks) {}
@@ -180,8 +180,9 @@ final class BackgroundLinkage implements AutoCloseable {
 
   static Optional<String> findPurgeReason(Generation generation) {
     int removalCount = generation.getUndisclosedWithdrawals().listDisclosedRemovals().cardinality();
-    if (removalCount > Math.max(MIN_PURGED_RECORD_COUNT, generation.countLiveRecords() / 4)) {
-      return Optional.of("a fifth of the stored encodings are removed");
+    int serialCount = generation.getPosition().getSerialCount();
+    if (serialCount > MAX_SERIAL_COUNT && removalCount > serialCount / 5) {
+      return Optional.of("few serials are left, and a fifth belong to removed records");
     }
     return Optional.empty();
   }

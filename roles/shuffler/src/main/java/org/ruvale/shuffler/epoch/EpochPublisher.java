@@ -18,6 +18,7 @@ import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.UndisclosedWithdrawals;
+import org.ruvale.shuffler.linkers.LinkJob;
 import org.ruvale.shuffler.linkers.LinkerClient;
 import org.ruvale.shuffler.linkers.ShardRepairer;
 import org.ruvale.shuffler.linkers.Shards;
@@ -53,6 +54,8 @@ public final class EpochPublisher {
   private final EpochCommitter committer;
   private final ShardRepairer repairer;
   private final BackgroundLinkage background;
+  private final QualityMonitor quality;
+  private final EpochMaintenance maintenance;
   private final PeerReports peers;
 
   private @Nullable PublishedState published;
@@ -86,6 +89,9 @@ public final class EpochPublisher {
     repairer =
         new ShardRepairer(linkers, Duration.ofSeconds(context.getSettings().linkerGraceSeconds()));
     background = new BackgroundLinkage(context, builder);
+    quality =
+        new QualityMonitor(builder.withWorkerFraction(BackgroundLinkage.WORKER_FRACTION).models());
+    maintenance = new EpochMaintenance(linkers, quality, context.status());
     peers = new PeerReports(context);
   }
 
@@ -93,6 +99,7 @@ public final class EpochPublisher {
   public void publishEpochs() throws InterruptedException {
     try (repairer;
         background;
+        maintenance;
         acknowledger) {
       Long failingSinceNanos = null;
       while (!resigning) {
@@ -102,6 +109,7 @@ public final class EpochPublisher {
         } catch (SiteUnavailableException e) {
           LOGGER.warn("Continuing without a site: {}", e.getMessage());
         } catch (IOException | RuntimeException e) {
+          clustersInconsistent |= e instanceof LinkJob.ErasedRecordException;
           failingSinceNanos = failingSinceNanos == null ? System.nanoTime() : failingSinceNanos;
           LOGGER.warn("Building an epoch failed", e);
           if ((e instanceof ControlException refusal && refusal.hasCode(ErrorCode.FENCED))
@@ -161,6 +169,9 @@ public final class EpochPublisher {
     }
     if (!usable || (shardsAvailable && base.getPosition().getMixCount() > 0)) {
       background.startDueTask(current, backlog, usable);
+    }
+    if (usable && shardsAvailable) {
+      maintenance.advanceTasks(current, !background.hasTask());
     }
     Optional<EpochPlanner.Cut> cut = usable ? planner.planEpoch() : Optional.empty();
     if (cut.isPresent()
@@ -351,11 +362,7 @@ public final class EpochPublisher {
 
   private void publishDraft(PublishedState current, Draft draft, ShufflerPlan plan, Backlog backlog)
       throws IOException, InterruptedException {
-    Draft assessed =
-        draft.generation().getPosition().equals(current.generation().getPosition())
-                && !shardsAvailable
-            ? draft
-            : QualityMonitor.assessDraft(draft, current.generation().state(), builder.models());
+    Draft assessed = quality.assessDraft(draft, current.generation().state());
     published = null;
     PendingMix mix = new PendingMix(backlog, List.of());
     List<Double> recentRowCounts =
@@ -388,7 +395,7 @@ public final class EpochPublisher {
                 - new UndisclosedWithdrawals(generation).listDisclosedRemovals().cardinality());
     context.status().setValue("model_version", state.epoch().getModelVersion());
     context.status().setValue("epoch", state.epoch().getNumber());
-    context.status().reportClusters(state.editor().listSegments(), generation.getQuality());
+    context.status().reportClusters(state.editor().listSegments(), quality.getQuality(generation));
   }
 
   private void repairShards(Generation generation) throws IOException, InterruptedException {

@@ -49,10 +49,10 @@ public record ModelSelector(LinkerClient linkers) {
         .build();
   }
 
-  /** Returns the linkers' estimates for a generation whose ledger is at its position. */
-  Map<String, Double> estimateQuality(Generation generation)
+  /** Returns the linkers' estimates for a generation and its complete {@code view}. */
+  Map<String, Double> estimateQuality(Generation generation, View view)
       throws IOException, InterruptedException {
-    return fitModel(generation, collectStatistics(View.createComplete(generation))).getQualityMap();
+    return fitModel(generation, collectStatistics(view)).getQualityMap();
   }
 
   private List<Long> collectStatistics(View view) throws IOException, InterruptedException {

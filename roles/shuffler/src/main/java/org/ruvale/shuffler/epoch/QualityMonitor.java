@@ -3,18 +3,22 @@ package org.ruvale.shuffler.epoch;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
+import org.ruvale.shuffler.linkers.View;
 import org.ruvale.wire.ControlLinkageEstimates;
 import org.ruvale.wire.ShufflerGeneration;
 import org.ruvale.wire.ShufflerQuality;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Adds the estimated quality to each epoch before its publication. */
+/**
+ * Estimates the quality of published epochs. A sample runs in the background, and the epochs after
+ * it store its result. Thread-safe.
+ */
 final class QualityMonitor {
-  private static final Logger LOGGER = LoggerFactory.getLogger(QualityMonitor.class);
 
   static final String PRECISION = "estimated_precision";
   static final String RECALL = "estimated_recall";
@@ -37,24 +41,50 @@ final class QualityMonitor {
   private static final double MAX_PERSON_COUNT_ERROR = 0.05;
   private static final int MAX_SHARED_IDENTITY_SERIALS = 64;
 
-  private QualityMonitor() {}
+  /** The estimates for one generation and model. */
+  private record Sample(ShufflerGeneration state, ShufflerQuality quality) {}
+
+  private final ModelSelector models;
+  private volatile @Nullable Sample latestSample;
+
+  QualityMonitor(ModelSelector models) {
+    this.models = models;
+  }
+
+  /** Returns the quality of {@code state}, with the estimates of a later sample if there is one. */
+  ShufflerQuality getQuality(ShufflerGeneration state) {
+    Sample sample = latestSample;
+    return sample != null
+            && isContinued(state, sample.state())
+            && sample.quality().getChangeCount() > state.getQuality().getChangeCount()
+        ? sample.quality().toBuilder()
+            .addAllSharedIdentitySerials(state.getQuality().getSharedIdentitySerialsList())
+            .build()
+        : state.getQuality();
+  }
+
+  /** Returns the sample that is due for a published generation. It does not use the ledger. */
+  Optional<Callable<?>> prepareSample(Generation generation) {
+    if (!isSampleDue(generation, getQuality(generation.state()))) {
+      return Optional.empty();
+    }
+    generation.rollBackLedger();
+    View view = View.createComplete(generation);
+    return Optional.of(() -> {
+      var sample = new Sample(generation.state(), sampleQuality(generation, view));
+      latestSample = sample;
+      return sample;
+    });
+  }
 
   /** Returns {@code draft} with the quality of its clusters, which follow {@code previous}. */
-  static Draft assessDraft(Draft draft, ShufflerGeneration previous, ModelSelector models)
-      throws InterruptedException {
+  Draft assessDraft(Draft draft, ShufflerGeneration previous) {
     Generation next = draft.generation();
-    boolean isContinued =
-        next.getPosition().getGeneration() == previous.getPosition().getGeneration()
-            && next.state().getModel().equals(previous.getModel());
-    ShufflerQuality.Builder quality = previous.getQuality().toBuilder();
-    if (!isContinued || isSampleDue(next, previous.getQuality())) {
-      try {
-        quality = sampleQuality(next, models);
-      } catch (IOException e) {
-        // The links do not depend on the estimates, so the next epoch tries again.
-        LOGGER.warn("Estimating the linkage quality failed", e);
-        quality.clearChangeCount();
-      }
+    boolean isContinued = isContinued(next.state(), previous);
+    ShufflerQuality.Builder quality = getQuality(previous).toBuilder();
+    if (!isContinued) {
+      // The earlier estimates stay until the next sample, which this makes due.
+      quality.clearChangeCount();
     }
     // A record of the previous epoch keeps its state unless it is removed or clustered again.
     BitSet removedSerials = new BitSet();
@@ -92,6 +122,11 @@ final class QualityMonitor {
             || Math.abs(quality.getEstimatesOrThrow(PERSON_COUNT_ERROR)) > MAX_PERSON_COUNT_ERROR);
   }
 
+  private static boolean isContinued(ShufflerGeneration next, ShufflerGeneration previous) {
+    return next.getPosition().getGeneration() == previous.getPosition().getGeneration()
+        && next.getModel().equals(previous.getModel());
+  }
+
   private static boolean isSampleDue(Generation generation, ShufflerQuality quality) {
     double minShare =
         hasImplausibleClusters(quality) || hasLowQuality(quality)
@@ -101,9 +136,9 @@ final class QualityMonitor {
         >= Math.max(1, minShare * generation.countLiveRecords());
   }
 
-  private static ShufflerQuality.Builder sampleQuality(Generation generation, ModelSelector models)
+  private ShufflerQuality sampleQuality(Generation generation, View view)
       throws IOException, InterruptedException {
-    Map<String, Double> estimates = models.estimateQuality(generation);
+    Map<String, Double> estimates = models.estimateQuality(generation, view);
     ShufflerQuality.Builder quality =
         ShufflerQuality.newBuilder()
             .putAllEstimates(estimates)
@@ -111,7 +146,7 @@ final class QualityMonitor {
     if (generation.countLiveRecords() >= MIN_RECORD_COUNT) {
       quality.setSufficientSample(ControlLinkageEstimates.getDefaultInstance());
     }
-    return quality;
+    return quality.build();
   }
 
   private static long countChanges(Generation generation) {

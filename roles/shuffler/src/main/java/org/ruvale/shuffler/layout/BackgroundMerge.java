@@ -12,10 +12,12 @@ import org.ruvale.wire.ShufflerMaskedSegment;
  * A merge of segments, which runs beside epochs and is adopted by a later one.
  *
  * @param snapshots each of {@code sources} with its mask at the start of the merge
+ * @param rowCount the live rows of {@code sources} at that time
  */
 record BackgroundMerge(
     List<StoredSegment> sources,
     List<ShufflerMaskedSegment> snapshots,
+    long rowCount,
     Future<List<StoredSegment>> result) {
   static BackgroundMerge startMerge(
       List<StoredSegment> sources, MergePolicy policy, ShufflerFiles files, TaskGroup tasks) {
@@ -25,6 +27,7 @@ record BackgroundMerge(
     return new BackgroundMerge(
         sources,
         snapshots,
+        countLiveRows(sources),
         tasks.startTask(() -> {
           try (SegmentWriter writer = new SegmentWriter(files, policy, List.of())) {
             for (int index = 0; index < slotCounts.length; index++) {
@@ -33,6 +36,15 @@ record BackgroundMerge(
             return writer.finishSegments();
           }
         }));
+  }
+
+  /** Returns the rows of the persons who were masked since the start. */
+  long countOutdatedRows() {
+    return rowCount - countLiveRows(sources);
+  }
+
+  private static long countLiveRows(List<StoredSegment> segments) {
+    return segments.stream().mapToLong(StoredSegment::getLiveRowCount).sum();
   }
 
   /** Returns the sources in which exactly the persons are live who were masked since the start. */

@@ -3,8 +3,10 @@ package org.ruvale.shuffler.layout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Future;
 import org.ruvale.layout.RowIds;
 import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.files.KeyIndex;
@@ -29,13 +31,22 @@ final class ClusterMatcher {
     long[] rowIds =
         new LedgerFiles(pool, request.getLedgerFilesList())
             .readRowIds(clusters.getSerialsCount(), clusters::getSerials);
+    List<RowDirectory.SegmentRows> locatedRows =
+        request.getUsesRowDirectory()
+            ? RowDirectory.locateRows(pool, request.getSegmentsList(), rowIds)
+            : List.of();
     List<SegmentMatches> segments;
     try (TaskGroup tasks = new TaskGroup()) {
-      segments =
-          TaskGroup.awaitResults(
-              request.getSegmentsList().stream()
-                  .map(segment -> tasks.startTask(() -> findPersons(pool, segment, rowIds)))
-                  .toList());
+      List<Future<SegmentMatches>> searches = new ArrayList<>();
+      for (ShufflerSegmentSummary segment : request.getSegmentsList()) {
+        int index = searches.size();
+        searches.add(
+            tasks.startTask(() ->
+                request.getUsesRowDirectory()
+                    ? readPersons(pool, segment, locatedRows.get(index), rowIds.length)
+                    : findPersons(pool, segment, rowIds)));
+      }
+      segments = TaskGroup.awaitResults(searches);
     }
     ShufflerPersons.Builder result = ShufflerPersons.newBuilder();
     LongArrayList matches = new LongArrayList();
@@ -97,8 +108,26 @@ final class ClusterMatcher {
         members.add(member);
       }
     }
-    ShufflerPersons persons = new SegmentClient(pool).findPersons(request.build());
-    int[] matchIndexes = new int[persons.getRequestIndexesCount() == 0 ? 0 : rowIds.length];
+    return indexMatches(
+        new SegmentClient(pool).findPersons(request.build()), members, rowIds.length);
+  }
+
+  private static SegmentMatches readPersons(
+      ShufflerPool pool,
+      ShufflerSegmentSummary segment,
+      RowDirectory.SegmentRows rows,
+      int rowCount)
+      throws IOException, InterruptedException {
+    var request = ShufflerPersonRequest.newBuilder().setDigest(segment.getDigest());
+    rows.personIndexes().forEach((int index) -> request.addPersonIndexes(index));
+    return indexMatches(
+        new SegmentClient(pool).findPersons(request.build()), rows.requestIndexes(), rowCount);
+  }
+
+  /** {@code members} has the index in the batch for each request index of {@code persons}. */
+  private static SegmentMatches indexMatches(
+      ShufflerPersons persons, IntArrayList members, int rowCount) {
+    int[] matchIndexes = new int[persons.getRequestIndexesCount() == 0 ? 0 : rowCount];
     Arrays.fill(matchIndexes, KeyIndex.ABSENT);
     for (int index = 0; index < persons.getRequestIndexesCount(); index++) {
       matchIndexes[members.getInt(persons.getRequestIndexes(index))] = index;

@@ -151,6 +151,7 @@ public final class LayoutEditor implements AutoCloseable {
     Int2ObjectMap<Person> personsByCorrection = new Int2ObjectOpenHashMap<>();
     finder.visitClusters(
         Lists.transform(Ints.asList(removedSerials), serial -> new int[] {serial}),
+        removedSerials.length,
         (serials, persons) -> {
           for (Person person : persons) {
             personsWithRemovals.add(person);
@@ -164,6 +165,7 @@ public final class LayoutEditor implements AutoCloseable {
           excludeSerials(
               clusters.listLargestFirst(),
               generation.getUndisclosedWithdrawals().listSerials(generation.ledger())),
+          clusters.countSerials(),
           (serials, persons) -> {
             Person person = persons.size() == 1 ? persons.getFirst() : null;
             if (keepsUnchangedPersons
@@ -292,13 +294,12 @@ public final class LayoutEditor implements AutoCloseable {
 
   private void maskPersonsExcept(StoredSegment segment, BitSet keptPersons)
       throws IOException, InterruptedException {
-    BitSet otherPersons = segment.copyMaskedPersons();
-    otherPersons.or(keptPersons);
-    if (otherPersons.cardinality() < segment.getPersonCount()) {
-      maskRows(
-          segment,
-          client.listLiveRows(
-              List.of(StoredSegment.describeSegment(segment.getDigest(), otherPersons))));
+    BitSet maskedPersons = new BitSet();
+    maskedPersons.set(0, segment.getPersonCount());
+    maskedPersons.andNot(keptPersons);
+    maskedPersons.or(segment.copyMaskedPersons());
+    if (!maskedPersons.equals(segment.copyMaskedPersons())) {
+      segment.copyMaskFrom(client.openSegment(segment.getDigest(), maskedPersons));
     }
   }
 
@@ -347,6 +348,10 @@ public final class LayoutEditor implements AutoCloseable {
       return;
     }
     backgroundMerge = null;
+    if (merge.countOutdatedRows() > PersonFinder.MAX_SCANNED_SERIAL_COUNT) {
+      // As after a relink. Merging again is linear, and masking each of those rows is not.
+      return;
+    }
     List<BitSet> outdatedRows = client.listLiveRows(merge.selectOutdatedPersons());
     segments.removeAll(merge.sources());
     for (StoredSegment result : TaskGroup.awaitResult(merge.result())) {

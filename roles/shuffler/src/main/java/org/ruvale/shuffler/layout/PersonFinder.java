@@ -17,8 +17,14 @@ record PersonFinder(
     ShufflerPool pool, List<ShufflerLedgerFile> ledgerFiles, List<StoredSegment> segments) {
   private static final int CONCURRENT_BATCHES_PER_SHUFFLER = 2;
 
-  /** Each batch makes every segment's owner scan it, whatever the number of shufflers. */
+  /** Bounds the batches and responses in the lease holder's memory, of about 30 MB each. */
   private static final int MAX_CONCURRENT_BATCH_COUNT = 12;
+
+  /**
+   * Each batch of up to this many rows scans every segment. From here on, those scans cost more
+   * than the row directory; see {@code journal/decisions/shuffler-tasks.md}.
+   */
+  static final long MAX_SCANNED_SERIAL_COUNT = 16L * ClusterBatches.MAX_SERIAL_COUNT;
 
   /** A person, of whose {@code rowCount} rows a cluster has {@code sharedRowCount}. */
   record Person(StoredSegment segment, int index, long id, int rowCount, int sharedRowCount) {
@@ -34,8 +40,12 @@ record PersonFinder(
 
   private record MatchedBatch(ShufflerClusters clusters, ShufflerPersons persons) {}
 
-  /** Calls {@code visitor} for each cluster in order, on the calling thread. */
-  void visitClusters(Iterable<int[]> clusters, Visitor visitor)
+  /**
+   * Calls {@code visitor} for each cluster in order, on the calling thread.
+   *
+   * @param serialCount about the total size of {@code clusters}, which selects the kind of join
+   */
+  void visitClusters(Iterable<int[]> clusters, long serialCount, Visitor visitor)
       throws IOException, InterruptedException {
     int taskCount =
         Math.min(
@@ -53,17 +63,20 @@ record PersonFinder(
           ShufflerClusters batch = builder.build();
           builder.clear();
           int taskIndex = batchCount++;
-          tasks.submitTask(() -> matchBatch(batch, taskIndex));
+          tasks.submitTask(() -> matchBatch(batch, serialCount, taskIndex));
         }
       }
       tasks.awaitCompletion();
     }
   }
 
-  private MatchedBatch matchBatch(ShufflerClusters clusters, int taskIndex)
+  private MatchedBatch matchBatch(ShufflerClusters clusters, long serialCount, int taskIndex)
       throws IOException, InterruptedException {
     var request =
-        ShufflerMatchRequest.newBuilder().addAllLedgerFiles(ledgerFiles).setClusters(clusters);
+        ShufflerMatchRequest.newBuilder()
+            .addAllLedgerFiles(ledgerFiles)
+            .setClusters(clusters)
+            .setUsesRowDirectory(serialCount > MAX_SCANNED_SERIAL_COUNT);
     segments.forEach(segment -> request.addSegments(segment.getSummary()));
     return new MatchedBatch(
         clusters,

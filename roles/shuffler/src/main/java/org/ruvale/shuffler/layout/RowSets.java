@@ -1,6 +1,5 @@
 package org.ruvale.shuffler.layout;
 
-import com.google.protobuf.UnsafeByteOperations;
 import java.util.BitSet;
 import java.util.List;
 import org.ruvale.layout.RowIds;
@@ -24,13 +23,24 @@ final class RowSets {
 
   static ShufflerRowSets encodeRows(List<BitSet> rowsBySite) {
     ShufflerRowSets.Builder sets = ShufflerRowSets.newBuilder();
-    rowsBySite.forEach(rows -> sets.addRows(UnsafeByteOperations.unsafeWrap(rows.toByteArray())));
+    long previousRowId = 0;
+    for (int site = 0; site < rowsBySite.size(); site++) {
+      BitSet rows = rowsBySite.get(site);
+      for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+        long rowId = RowIds.packRowId(site, row);
+        sets.addRowIdDeltas(rowId - previousRowId);
+        previousRowId = rowId;
+      }
+    }
     return sets.build();
   }
 
-  static List<BitSet> decodeRows(ShufflerRowSets sets) {
-    return sets.getRowsList().stream()
-        .map(rows -> BitSet.valueOf(rows.asReadOnlyByteBuffer()))
-        .toList();
+  /** Adds the rows of {@code sets} to {@code rowsBySite}. */
+  static void decodeRows(ShufflerRowSets sets, List<BitSet> rowsBySite) {
+    long rowId = 0;
+    for (int index = 0; index < sets.getRowIdDeltasCount(); index++) {
+      rowId += sets.getRowIdDeltas(index);
+      addRow(rowsBySite, rowId);
+    }
   }
 }

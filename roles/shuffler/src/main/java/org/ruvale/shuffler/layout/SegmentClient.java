@@ -33,7 +33,7 @@ record SegmentClient(ShufflerPool pool) {
     List<BitSet> liveRows = new ArrayList<>();
     try (var reads =
         new OrderedTasks<ShufflerRowSets>(
-            pool.listLiveShufflers().size(), sets -> addRows(sets, liveRows))) {
+            pool.listLiveShufflers().size(), sets -> RowSets.decodeRows(sets, liveRows))) {
       for (ShufflerMaskedSegment segment : segments) {
         reads.submitTask(() ->
             pool.callOwner(
@@ -48,20 +48,11 @@ record SegmentClient(ShufflerPool pool) {
 
   ShufflerPersons findPersons(ShufflerPersonRequest request)
       throws IOException, InterruptedException {
-    return request.getRowIdsCount() == 0
+    return request.getRowIdsCount() + request.getPersonIndexesCount() == 0
         ? ShufflerPersons.getDefaultInstance()
         : pool.callOwner(
             ShufflerFiles.getFileName(request.getDigest()),
             ShufflerTaskServiceGrpc.getFindPersonsMethod(),
             request);
-  }
-
-  private static void addRows(ShufflerRowSets sets, List<BitSet> rowsBySite) {
-    for (int site = 0; site < sets.getRowsCount(); site++) {
-      if (site == rowsBySite.size()) {
-        rowsBySite.add(new BitSet());
-      }
-      rowsBySite.get(site).or(BitSet.valueOf(sets.getRows(site).asReadOnlyByteBuffer()));
-    }
   }
 }

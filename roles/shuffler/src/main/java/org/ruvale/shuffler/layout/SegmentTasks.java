@@ -35,23 +35,12 @@ import org.ruvale.wire.ShufflerTaskServiceGrpc;
 
 /** This shuffler's tasks on segments. Thread-safe. */
 public final class SegmentTasks {
-  private static final int PREFETCHED_BATCH_COUNT = 4;
+  /** A batch takes about 100 MB while its rows are resolved. */
+  private static final int CONCURRENT_BATCH_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 8);
 
   private final ShufflerFiles files;
   private final FileCache<Segment> cache;
-
-  /** Clusters with the keyed row id of each of their serials. */
-  private record ResolvedClusters(ShufflerClusters clusters, long[] rowIds) {
-    void addTo(SegmentBuilder builder) {
-      for (int index = 0, offset = 0; index < clusters.getSizesCount(); index++) {
-        long[] personRows =
-            KeyedRowIds.sortSlots(
-                Arrays.copyOfRange(rowIds, offset, offset + clusters.getSizes(index)));
-        builder.addPerson(clusters.getPersonIds(index), personRows);
-        offset += personRows.length;
-      }
-    }
-  }
 
   private SegmentTasks(ShufflerFiles files) {
     this.files = files;
@@ -68,6 +57,7 @@ public final class SegmentTasks {
             summarizeSegment(tasks.cache.getContent(request.getDigest()), parseMask(request)));
     pool.registerHandler(ShufflerTaskServiceGrpc.getListLiveRowsMethod(), tasks::listLiveRows);
     pool.registerHandler(ShufflerTaskServiceGrpc.getFindPersonsMethod(), tasks::findPersons);
+    RowDirectory.registerHandlers(pool, tasks.cache);
     pool.registerHandler(
         ShufflerTaskServiceGrpc.getMatchClustersMethod(),
         request -> ClusterMatcher.matchClusters(pool, request));
@@ -87,7 +77,7 @@ public final class SegmentTasks {
     SegmentBuilder builder = new SegmentBuilder();
     LedgerFiles ledger = new LedgerFiles(files.getPool(), request.getLedgerFilesList());
     try (var batches =
-        new OrderedTasks<ResolvedClusters>(PREFETCHED_BATCH_COUNT, batch -> batch.addTo(builder))) {
+        new OrderedTasks<SegmentBuilder>(CONCURRENT_BATCH_COUNT, builder::addPersons)) {
       for (ByteString digest : request.getClusterDigestsList()) {
         batches.submitTask(
             () -> resolveRows(ShufflerClusters.parseFrom(files.readFile(digest)), ledger));
@@ -95,7 +85,8 @@ public final class SegmentTasks {
       batches.submitTask(() -> resolveRows(request.getClusters(), ledger));
       batches.awaitCompletion();
     }
-    List<BitSet> removedRows = RowSets.decodeRows(request.getRemovedRows());
+    List<BitSet> removedRows = new ArrayList<>();
+    RowSets.decodeRows(request.getRemovedRows(), removedRows);
     for (ShufflerMaskedSegment source : request.getMergedSegmentsList()) {
       applyMask(readSegment(source.getDigest()), source)
           .forEachPerson((personId, rowIds) ->
@@ -110,11 +101,21 @@ public final class SegmentTasks {
     return builder.buildBuckets();
   }
 
-  private static ResolvedClusters resolveRows(ShufflerClusters clusters, LedgerFiles ledger)
+  private static SegmentBuilder resolveRows(ShufflerClusters clusters, LedgerFiles ledger)
       throws IOException, InterruptedException {
     long[] rowIds = ledger.readKeyedRowIds(clusters.getSerialsCount(), clusters::getSerials);
     Failpoints.corruptBit("shuffler.row-id", rowIds);
-    return new ResolvedClusters(clusters, rowIds);
+    SegmentBuilder builder = new SegmentBuilder();
+    long personId = 0;
+    for (int index = 0, offset = 0; index < clusters.getSizesCount(); index++) {
+      long[] personRows =
+          KeyedRowIds.sortSlots(
+              Arrays.copyOfRange(rowIds, offset, offset + clusters.getSizes(index)));
+      personId += clusters.getPersonIdDeltas(index);
+      builder.addPerson(personId, personRows);
+      offset += personRows.length;
+    }
+    return builder;
   }
 
   private static ShufflerSegmentSummary summarizeSegment(Segment segment, BitSet maskedPersons) {
@@ -159,10 +160,16 @@ public final class SegmentTasks {
   }
 
   private ShufflerPersons findPersons(ShufflerPersonRequest request) throws IOException {
-    KeyIndex keys = new KeyIndex(request.getRowIdsCount(), request::getRowIds);
+    Segment segment = cache.getContent(request.getDigest());
     ShufflerPersons.Builder persons = ShufflerPersons.newBuilder();
-    for (Bucket bucket : cache.getContent(request.getDigest()).buckets()) {
-      scanBucket(bucket, keys, persons);
+    for (int index = 0; index < request.getPersonIndexesCount(); index++) {
+      Bucket bucket = segment.findBucket(request.getPersonIndexes(index));
+      addPerson(
+          bucket, request.getPersonIndexes(index) - bucket.firstPersonIndex(), index, persons);
+    }
+    if (request.getRowIdsCount() > 0) {
+      KeyIndex keys = new KeyIndex(request.getRowIdsCount(), request::getRowIds);
+      segment.buckets().forEach(bucket -> scanBucket(bucket, keys, persons));
     }
     return persons.build();
   }
@@ -174,14 +181,18 @@ public final class SegmentTasks {
       int requestIndex =
           keys.findIndex(RowIds.packRowId(siteIndexes[element], rowIndexes[element]));
       if (requestIndex != KeyIndex.ABSENT) {
-        int person = element % bucket.getPersonCount();
-        persons
-            .addRequestIndexes(requestIndex)
-            .addPersonIndexes(bucket.firstPersonIndex() + person)
-            .addPersonIds(bucket.personIds()[person])
-            .addRowCounts(countRows(bucket, person));
+        addPerson(bucket, element % bucket.getPersonCount(), requestIndex, persons);
       }
     }
+  }
+
+  private static void addPerson(
+      Bucket bucket, int person, int requestIndex, ShufflerPersons.Builder persons) {
+    persons
+        .addRequestIndexes(requestIndex)
+        .addPersonIndexes(bucket.firstPersonIndex() + person)
+        .addPersonIds(bucket.personIds()[person])
+        .addRowCounts(countRows(bucket, person));
   }
 
   /** Finds the first padding slot by binary search. */

@@ -34,6 +34,7 @@ final class SegmentWriter implements AutoCloseable {
       new OrderedTasks<>(
           CONCURRENT_BATCH_COUNT, file -> request.addClusterDigests(ShufflerFiles.getDigest(file)));
   private final ShufflerClusters.Builder batch = ShufflerClusters.newBuilder();
+  private long previousPersonId;
   private long slotCount;
   private long totalSlotCount;
   private int startedCount;
@@ -50,7 +51,9 @@ final class SegmentWriter implements AutoCloseable {
 
   void addPerson(long personId, int[] serials) throws IOException, InterruptedException {
     reserveSlots(Bucket.computeSlotCount(serials.length));
-    if (ClusterBatches.appendCluster(batch.addPersonIds(personId), serials)) {
+    batch.addPersonIdDeltas(personId - (batch.getSizesCount() == 0 ? 0 : previousPersonId));
+    previousPersonId = personId;
+    if (ClusterBatches.appendCluster(batch, serials)) {
       ShufflerClusters fullBatch = batch.build();
       batch.clear();
       batchWrites.submitTask(() -> files.writeLocalFile(fullBatch.toByteArray()));

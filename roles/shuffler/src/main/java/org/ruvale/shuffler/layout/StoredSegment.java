@@ -79,6 +79,13 @@ public final class StoredSegment {
     liveRowCount -= rowCount;
   }
 
+  /** Takes the mask of {@code other}, which is the same file with a superset of masked persons. */
+  void copyMaskFrom(StoredSegment other) {
+    maskedPersons.or(other.maskedPersons);
+    liveSlotCount = other.liveSlotCount;
+    liveRowCount = other.liveRowCount;
+  }
+
   BitSet copyMaskedPersons() {
     return (BitSet) maskedPersons.clone();
   }

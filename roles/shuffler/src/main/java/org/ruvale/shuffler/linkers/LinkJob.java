@@ -1,6 +1,7 @@
 package org.ruvale.shuffler.linkers;
 
 import com.google.common.primitives.Longs;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
@@ -49,6 +50,15 @@ public final class LinkJob {
   private static final int MAX_FAILURE_COUNT = 5;
   private static final Backoff BACKOFF =
       new Backoff(Duration.ofMillis(100), Duration.ofMillis(400));
+
+  /** The view precedes a compaction of the shards, so only a relink can replace its clusters. */
+  public static final class ErasedRecordException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    ErasedRecordException(StatusRuntimeException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
 
   private final LinkerClient linkers;
   private final View view;
@@ -99,6 +109,9 @@ public final class LinkJob {
       int pendingCount = pendingSeeds.cardinality();
       runWorkers();
       if (failure != null) {
+        if (failure.getStatus().getCode() == Status.Code.DATA_LOSS) {
+          throw new ErasedRecordException(failure);
+        }
         if (pendingCount - pendingSeeds.cardinality() > MAX_CHUNK_SEEDS) {
           // A long job outlasts any number of failures, as long as it advances between them.
           failureCount = 0;
@@ -193,19 +206,22 @@ public final class LinkJob {
     }
   }
 
+  /** Removes up to {@code chunkSize} pending seeds that are in no cluster. */
   private synchronized IntArrayList takeSeeds(int chunkSize) {
-    IntArrayList seeds = new IntArrayList();
-    while (failure == null && seeds.size() < chunkSize) {
-      int serial = pendingSeeds.nextSetBit(lowestPendingSeed);
-      if (serial < 0) {
-        break;
-      }
-      pendingSeeds.clear(serial);
-      lowestPendingSeed = serial;
+    IntArrayList seeds = new IntArrayList(chunkSize);
+    int firstSerial = failure == null ? pendingSeeds.nextSetBit(lowestPendingSeed) : -1;
+    if (firstSerial < 0) {
+      return seeds;
+    }
+    for (int serial = firstSerial;
+        serial >= 0 && seeds.size() < chunkSize;
+        serial = pendingSeeds.nextSetBit(serial + 1)) {
+      lowestPendingSeed = serial + 1;
       if (!clusters.containsSerial(serial)) {
         seeds.add(serial);
       }
     }
+    pendingSeeds.clear(firstSerial, lowestPendingSeed);
     return seeds;
   }
 
@@ -218,15 +234,17 @@ public final class LinkJob {
     }
   }
 
-  private synchronized void addResponse(LinkerLinkResponse response) {
+  private void addResponse(LinkerLinkResponse response) {
+    int[] sizes = new int[response.getClusterSizesCount()];
+    Arrays.setAll(sizes, response::getClusterSizes);
     int[] serials = new int[response.getSerialsCount()];
     Arrays.setAll(serials, response::getSerials);
-    int offset = 0;
-    for (int size : response.getClusterSizesList()) {
-      clusters.addCluster(Arrays.copyOfRange(serials, offset, offset + size));
-      offset += size;
-    }
+    clusters.addClusters(sizes, serials);
     response.getSharedIdentitySerialsList().forEach(clusters::addSharedIdentitySerial);
+    addSeedsAndStatistics(response);
+  }
+
+  private synchronized void addSeedsAndStatistics(LinkerLinkResponse response) {
     response.getAffectedSerialsList().forEach(this::addSeed);
     statistics = Longs.ensureCapacity(statistics, response.getStatisticsCount(), 0);
     for (int index = 0; index < response.getStatisticsCount(); index++) {

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.runtime.HealthMonitor;
+import org.ruvale.wire.LinkerCompactRequest;
 import org.ruvale.wire.LinkerMix;
 import org.ruvale.wire.LinkerPosition;
 import org.ruvale.wire.LinkerServiceGrpc;
@@ -95,6 +96,21 @@ public record LinkerClient(
 
   static Map<String, Long> getShardMasks(Map<String, LinkerShards> responses) {
     return new TreeMap<>(Maps.transformValues(responses, LinkerShards::getShardMask));
+  }
+
+  /**
+   * Has the live linkers erase the records that a published view has removed, from each shard with
+   * its share of {@code minRecordCount}. A linker that fails does so after a later epoch.
+   */
+  public void compactShards(long viewId, int minRecordCount)
+      throws IOException, InterruptedException {
+    var request =
+        LinkerCompactRequest.newBuilder()
+            .setLeaseToken(leaseToken)
+            .setViewId(viewId)
+            .setMinRecordCount(Math.ceilDiv(minRecordCount, Shards.SHARD_COUNT))
+            .build();
+    var _ = callLiveLinkers(stub -> stub.compactShards(request));
   }
 
   /** Has {@code linker} read its frames from the source of {@code mix}. */

@@ -12,13 +12,13 @@ import org.ruvale.wire.ShufflerGeneration;
 class BackgroundLinkageTest {
   @ParameterizedTest
   @CsvSource({
-    "1000000, 150000, 0, false",
-    "1000000, 250000, 0, true",
-    "1000000, 250000, 100000, false",
-    "490000000, 40000000, 0, false",
-    "1000000000, 51000000, 0, false"
+    "1000000, 250000, 0, false",
+    "1000000000, 400000000, 0, false",
+    "1700000000, 300000000, 0, false",
+    "1700000000, 400000000, 0, true",
+    "1700000000, 400000000, 100000000, false"
   })
-  void purgesAFifthOfDisclosedRemovals(
+  void relinksOnlyToFreeTheSerialsOfDisclosedRemovals(
       int serialCount, int removalCount, int undisclosedCount, boolean expected) {
     var state =
         ShufflerGeneration.newBuilder()

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +17,7 @@ import org.ruvale.layout.RowIds;
 import org.ruvale.mix.TransportCipher;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.files.TestFiles;
+import org.ruvale.shuffler.layout.PersonFinder.Person;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.LedgerFile;
 import org.ruvale.shuffler.ledger.LedgerTasks;
@@ -39,7 +42,7 @@ class LayoutEditorTest {
     ShufflerFiles files = TestFiles.openFiles(directory);
     LedgerTasks.registerHandlers(files);
     SegmentTasks.registerHandlers(files);
-    Generation generation = writeLedger(files);
+    Generation generation = writeLedger(files, SERIAL_COUNT);
     ClusterSet triples = new ClusterSet();
     addClusters(triples, 0, SERIAL_COUNT, 3);
     // The first half merges into clusters of six, and the last ten persons are absent.
@@ -74,12 +77,44 @@ class LayoutEditorTest {
     assertThat(layout.countPersons()).isEqualTo(SERIAL_COUNT / 4 - 10);
   }
 
-  private static Generation writeLedger(ShufflerFiles files) throws Exception {
+  @Test
+  void rowDirectoryFindsTheSamePersonsAsAScan(@TempDir Path directory) throws Exception {
+    ShufflerFiles files = TestFiles.openFiles(directory);
+    LedgerTasks.registerHandlers(files);
+    SegmentTasks.registerHandlers(files);
+    Generation generation = writeLedger(files, MIX_ROW_COUNT);
+    // Padded persons, of whom a tenth are masked, and whose rows are then in two segments.
+    ClusterSet first = new ClusterSet();
+    addClusters(first, 0, 45_000, 9);
+    ClusterSet second = new ClusterSet();
+    addClusters(second, 0, 4_500, 3);
+    ClusterSet probes = new ClusterSet();
+    addClusters(probes, 0, MIX_ROW_COUNT, 5);
+
+    try (LayoutEditor editor = new LayoutEditor(files, new MergePolicy(9_000, 0), 0)) {
+      editor.applyClusters(first, new int[0], generation, false);
+      editor.applyClusters(second, new int[0], generation, false);
+      var finder =
+          new PersonFinder(
+              files.getPool(), generation.state().getLedgerFilesList(), editor.listSegments());
+      List<List<Person>> scanned = new ArrayList<>();
+      finder.visitClusters(probes.listLargestFirst(), 0, (_, persons) -> scanned.add(persons));
+      List<List<Person>> located = new ArrayList<>();
+      finder.visitClusters(
+          probes.listLargestFirst(), Long.MAX_VALUE, (_, persons) -> located.add(persons));
+
+      assertThat(located).isEqualTo(scanned);
+      assertThat(located.stream().flatMap(List::stream).mapToInt(Person::sharedRowCount).sum())
+          .isEqualTo(45_000);
+    }
+  }
+
+  private static Generation writeLedger(ShufflerFiles files, int serialCount) throws Exception {
     Generation empty = Generation.createEmpty(1, 1);
     ByteString tokens =
         ByteString.copyFrom(new byte[MIX_ROW_COUNT * TransportCipher.RECORD_TOKEN_BYTES]);
     try (LedgerWriter writer = new LedgerWriter(files.getPool(), empty)) {
-      for (int start = 0; start < SERIAL_COUNT; start += MIX_ROW_COUNT) {
+      for (int start = 0; start < serialCount; start += MIX_ROW_COUNT) {
         long[] rowIds =
             IntStream.range(start, start + MIX_ROW_COUNT)
                 .mapToLong(LayoutEditorTest::getRowId)
