@@ -6,9 +6,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.engine.schedule.FairQueue;
-import org.ruvale.engine.schedule.PrioritySemaphore;
+import org.ruvale.engine.schedule.BatchPermit;
+import org.ruvale.engine.schedule.Scheduler;
+import org.ruvale.mpc.party.Link;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.trace.Activity;
@@ -49,44 +51,51 @@ record BatchRunner(
   <T, R> List<R> runBatches(
       List<List<T>> batches,
       ToLongFunction<T> getBytes,
-      FairQueue.@Nullable Ticket ticket,
+      Scheduler.@Nullable Ticket ticket,
       BatchProtocol<T, R> protocol) {
     List<CompletableFuture<R>> runs = new ArrayList<>();
     BatchRoles roles = new BatchRoles(roleSeed);
     List<Long> sentBytes =
         batches.stream().map(batch -> batch.stream().mapToLong(getBytes).sum()).toList();
-    List<Supplier<PrioritySemaphore.Permit>> permits =
+    List<Supplier<BatchPermit>> permits =
         ticket == null
             ? List.of()
             : sentBytes.stream()
-                .map(bytes ->
-                    worker
-                        .scheduler()
-                        .requestBatch(ticket, bytes, tripleCount, channel.getMinHeapBytes(), links))
+                .map(bytes -> ticket.requestBatch(bytes, tripleCount, links))
                 .toList();
     for (List<T> batch : batches) {
       int batchIndex = roles.assignIndex(sentBytes.get(runs.size()));
-      PrioritySemaphore.Permit permit =
-          awaitBatchStart(ticket == null ? null : permits.get(runs.size()));
+      BatchPermit permit = awaitBatchStart(ticket == null ? null : permits.get(runs.size()));
       runs.add(
-          startLane(party -> {
-            try (permit) {
-              return protocol.runBatch(party, batch, batchIndex);
-            }
-          }));
+          startLane(
+              permit == null ? link -> link : permit::throttleLink,
+              party -> {
+                try (permit) {
+                  return protocol.runBatch(party, batch, batchIndex);
+                }
+              }));
     }
     return channel.awaitResult(TaskFutures.collectResults(runs));
   }
 
   /** Starts {@code protocol} at once. Its failure aborts the session. */
   <R> CompletableFuture<R> startLane(Function<Party, R> protocol) {
+    return startLane(link -> link, protocol);
+  }
+
+  private <R> CompletableFuture<R> startLane(
+      UnaryOperator<Link> throttleLink, Function<Party, R> protocol) {
     TripleLink lane = channel.openLane();
 
     PairKeys keys = channel.createKeys();
     return CompletableFuture.supplyAsync(
         () -> {
           try (Activity activity = trace.startActivity()) {
-            var party = new Party(channel.getPartyIndex(), new TracedLink(lane, activity), keys);
+            var party =
+                new Party(
+                    channel.getPartyIndex(),
+                    throttleLink.apply(new TracedLink(lane, activity)),
+                    keys);
             R result = protocol.apply(party);
             party.verify();
             lane.finish();
@@ -113,13 +122,12 @@ record BatchRunner(
     return channel.awaitResult(CompletableFuture.supplyAsync(tracedStep, worker.computeThreads()));
   }
 
-  private PrioritySemaphore.@Nullable Permit awaitBatchStart(
-      @Nullable Supplier<PrioritySemaphore.Permit> awaitPermit) {
+  private @Nullable BatchPermit awaitBatchStart(@Nullable Supplier<BatchPermit> awaitPermit) {
     if (awaitPermit == null) {
       channel.getControlLink().getStream(assignment.getLeaderPeer()).receiveMessage();
       return null;
     }
-    PrioritySemaphore.Permit permit = awaitPermit.get();
+    BatchPermit permit = awaitPermit.get();
     channel.getControlLink().broadcastMessage(START_SIGNAL);
     return permit;
   }

@@ -4,14 +4,13 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.ChunkJob;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.BatchResult;
-import org.ruvale.engine.schedule.FairQueue;
+import org.ruvale.engine.schedule.Scheduler;
 import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.node.Failpoints;
 
@@ -20,7 +19,7 @@ import org.ruvale.node.Failpoints;
  *
  * @param ticket null except on the leader
  */
-record EvaluationStage(LeasedChunks leased, BatchRunner runner, FairQueue.@Nullable Ticket ticket) {
+record EvaluationStage(LeasedChunks leased, BatchRunner runner, Scheduler.@Nullable Ticket ticket) {
   LeaseResult evaluateChunks(List<PlannedChunk> chunks) {
     QueryCircuit circuit = leased.query().circuit();
     List<List<PlannedChunk>> batches = packBatches(chunks);
@@ -53,21 +52,21 @@ record EvaluationStage(LeasedChunks leased, BatchRunner runner, FairQueue.@Nulla
   /** Only chunks with the same rounds form a batch, so that none waits for others' rounds. */
   private List<List<PlannedChunk>> packBatches(List<PlannedChunk> chunks) {
     QueryCircuit circuit = leased.query().circuit();
-    long batchBytes =
-        Batches.chooseBatchBytes(chunks.stream().mapToLong(PlannedChunk::getCostBytes).sum());
-    List<List<PlannedChunk>> batches = new ArrayList<>();
-    chunks.stream()
-        .collect(
-            groupingBy(
-                chunk -> circuit.getPlanner().getRoundKey(chunk.job()), TreeMap::new, toList()))
-        .forEach((_, group) -> {
-          batches.addAll(Batches.packItems(group, PlannedChunk::getCostBytes, batchBytes));
-          getMetrics()
-              .counter(
-                  "ruvale.aggregator.chunks", "route", group.getFirst().job().route().getName())
-              .increment(group.size());
-        });
-    return batches;
+    List<List<PlannedChunk>> groups =
+        List.copyOf(
+            chunks.stream()
+                .collect(
+                    groupingBy(
+                        chunk -> circuit.getPlanner().getRoundKey(chunk.job()),
+                        TreeMap::new,
+                        toList()))
+                .values());
+    for (List<PlannedChunk> group : groups) {
+      getMetrics()
+          .counter("ruvale.aggregator.chunks", "route", group.getFirst().job().route().getName())
+          .increment(group.size());
+    }
+    return Batches.packGroups(groups, PlannedChunk::getCostBytes);
   }
 
   private MeterRegistry getMetrics() {

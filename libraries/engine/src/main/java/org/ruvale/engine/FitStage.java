@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.tally.FitPassProgram;
 import org.ruvale.circuit.tally.UnitPlanes;
-import org.ruvale.engine.schedule.FairQueue;
+import org.ruvale.engine.schedule.Scheduler;
 import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.query.fit.FitBackend;
@@ -35,7 +35,7 @@ final class FitStage {
   private final Plan plan;
   private final QueryCircuit circuit;
   private final BatchRunner runner;
-  private final FairQueue.@Nullable Ticket ticket;
+  private final Scheduler.@Nullable Ticket ticket;
   private final SumLinks sumLinks;
   private final boolean isFirstTriple;
   private final FitUnits units;
@@ -52,7 +52,7 @@ final class FitStage {
   FitStage(
       LoadedQuery query,
       BatchRunner runner,
-      FairQueue.@Nullable Ticket ticket,
+      Scheduler.@Nullable Ticket ticket,
       SumLinks sumLinks,
       FitUnits units) {
     this.query = query;

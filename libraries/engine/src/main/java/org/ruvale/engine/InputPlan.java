@@ -26,15 +26,11 @@ import org.ruvale.mpc.party.SharedPlane;
  *
  * @param missingSlicesByColumn for each column that must be fetched, the slices that lack it
  * @param missingBytes the size of the replicated shares of those slices
- * @param evaluationBytes about how much one worker sends after the selection, for a usual cohort
  */
 public record InputPlan(
     Map<Chunk, ChunkInputs> inputsByChunk,
     SortedMap<Integer, List<Slice>> missingSlicesByColumn,
-    long missingBytes,
-    long evaluationBytes) {
-  /** The part of the dense cost that a query is priced at while its capacities are unknown. */
-  private static final double USUAL_COMPACTED_SHARE = 0.2;
+    long missingBytes) {
 
   /** Permuting a slot takes as long as sending this many bytes. */
   private static final double PERMUTATION_BYTES_PER_SLOT = 0.75;
@@ -57,17 +53,16 @@ public record InputPlan(
   /**
    * What a query is queued by. It references no share, so a waiting query holds no evicted one.
    *
-   * @param sentBytes about how much one worker sends; it does not depend on record values
    * @param claimedColumns the digests of the large columns that the query will add to the cache
    */
-  record Estimate(long sentBytes, long missingBytes, Set<HashCode> claimedColumns) {}
+  record Estimate(long missingBytes, Set<HashCode> claimedColumns) {}
 
   /** Compiles the chunks' circuits in parallel, unless they are cached. */
   static InputPlan create(LeasedChunks leased, QueryCircuit circuit, ShareInventory inventory) {
     Map<Chunk, ChunkInputs> inputsByChunk = new HashMap<>();
     SortedMap<Integer, List<Slice>> missingSlices = new TreeMap<>();
     long missingBytes = 0;
-    double evaluationBytes = 0;
+
     List<Map<String, List<SharedPlane>>> derivedByChunk = new ArrayList<>();
     List<Shape> shapes = new ArrayList<>();
     for (Chunk chunk : leased.chunks()) {
@@ -102,11 +97,8 @@ public record InputPlan(
       inputsByChunk.put(
           chunk, new ChunkInputs(shape, columns, derivedByChunk.get(index), selectionBytes));
       missingBytes += chunkMissingBytes;
-      evaluationBytes +=
-          (double) (circuit.estimateDenseBitsPerPerson(shape) * bytesPerBit)
-              * (circuit.getCohort().hasCapacity(wordCount) ? USUAL_COMPACTED_SHARE : 1);
     }
-    return new InputPlan(inputsByChunk, missingSlices, missingBytes, (long) evaluationBytes);
+    return new InputPlan(inputsByChunk, missingSlices, missingBytes);
   }
 
   /**
@@ -134,11 +126,7 @@ public record InputPlan(
         claimedColumns.add(column.digest());
       }
     });
-    return new Estimate(
-        evaluationBytes
-            + inputsByChunk.values().stream().mapToLong(ChunkInputs::selectionBytes).sum(),
-        missingBytes,
-        claimedColumns);
+    return new Estimate(missingBytes, claimedColumns);
   }
 
   long estimateSelectionBytes(Chunk chunk) {
@@ -146,9 +134,7 @@ public record InputPlan(
   }
 
   List<List<Chunk>> packSelectionBatches(List<Chunk> chunks) {
-    long totalBytes = chunks.stream().mapToLong(this::estimateSelectionWork).sum();
-    return Batches.packItems(
-        chunks, this::estimateSelectionWork, Batches.chooseBatchBytes(totalBytes));
+    return Batches.packGroups(List.of(chunks), this::estimateSelectionWork);
   }
 
   ChunkInputs getInputs(Chunk chunk) {

@@ -1,6 +1,5 @@
 package org.ruvale.engine;
 
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -8,15 +7,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.QueryCircuit;
-import org.ruvale.engine.schedule.ColumnClaims;
-import org.ruvale.engine.schedule.FairQueue;
-import org.ruvale.engine.schedule.MemoryWaiters;
-import org.ruvale.engine.schedule.PrioritySemaphore;
-import org.ruvale.engine.schedule.QueryAge;
+import org.ruvale.engine.layout.Chunk;
 import org.ruvale.engine.schedule.Scheduler;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.transport.SessionFailure;
-import org.ruvale.transport.SessionLinks;
 import org.ruvale.wire.AggregatorFailure.Kind;
 import org.ruvale.wire.AggregatorHello;
 import org.ruvale.wire.AggregatorLease;
@@ -26,19 +20,15 @@ import org.ruvale.wire.AggregatorLease;
  *
  * @param inventory the cached shares that all three hold
  * @param choices the leader's hello
- * @param permits null except on the leader, which alone queues
+ * @param ticket null except on the leader, which alone queues
  */
 record LeaseAdmission(
     Session session,
-    QueryAge age,
     ShareInventory inventory,
     AggregatorHello choices,
-    @Nullable Permits permits) {
+    Scheduler.@Nullable Ticket ticket) {
   /** A wait for other leases is checked for a deadlock this often. Most end much sooner. */
   private static final long DEADLOCK_CHECK_MILLIS = 1000;
-
-  record Permits(
-      FairQueue.Ticket ticket, ColumnClaims.Claim columns, PrioritySemaphore.Permit memory) {}
 
   /** Waits until the leader admits the lease, and exchanges the hellos. */
   static LeaseAdmission admitLease(
@@ -67,10 +57,22 @@ record LeaseAdmission(
       ShareInventory inventory = createInventory.get();
       handshake.agreeOnShares(
           inventory, AggregatorHello.getDefaultInstance(), Map.of(leader, choices));
-      return new LeaseAdmission(session, query.getAge(), inventory, choices, null);
+      return new LeaseAdmission(session, inventory, choices, null);
     }
     checkSize(runner, leased.replaceChunks(attempt.listLeasedChunks()));
-    Permits permits = awaitPermits(session, query, lease, estimate);
+    Scheduler.Ticket ticket =
+        worker
+            .scheduler()
+            .admitLease(
+                new Scheduler.Request(
+                    query.request().getProject(),
+                    query.getAge(),
+                    query.request().getBackground(),
+                    leased.chunks().stream().mapToLong(Chunk::getPlaneBitCount).sum(),
+                    estimate.missingBytes(),
+                    estimate.claimedColumns(),
+                    session.channel().getMinHeapBytes()),
+                session.links());
     AggregatorHello choices =
         AggregatorHello.newBuilder()
             .setGeneration(Handshake.createGeneration())
@@ -78,31 +80,27 @@ record LeaseAdmission(
             .build();
     ShareInventory inventory = createInventory.get();
     handshake.agreeOnShares(inventory, choices, Map.of());
-    return new LeaseAdmission(session, query.getAge(), inventory, choices, permits);
-  }
-
-  FairQueue.@Nullable Ticket getTicket() {
-    return permits == null ? null : permits.ticket();
+    return new LeaseAdmission(session, inventory, choices, ticket);
   }
 
   /** Frees the memory of the shares that other queries have cached while this lease waited. */
   void reduceMemory(long missingBytes) {
-    if (permits != null) {
-      getScheduler().reduceMemory(permits.memory(), missingBytes, getMinHeapBytes());
+    if (ticket != null) {
+      ticket.reduceMemory(missingBytes);
     }
   }
 
   /** Frees all memory but {@code bytes} of shares. */
   void retainMemory(long bytes) {
-    if (permits != null) {
-      getScheduler().retainMemory(permits.memory(), bytes, getMinHeapBytes());
+    if (ticket != null) {
+      ticket.retainMemory(bytes);
     }
   }
 
   /** Lets the queries start that wait for this lease's columns. */
   void releaseColumns() {
-    if (permits != null) {
-      permits.columns().close();
+    if (ticket != null) {
+      ticket.releaseColumns();
     }
   }
 
@@ -113,14 +111,14 @@ record LeaseAdmission(
    * @throws SessionFailure if {@code mayDeadlock} holds while an older query waits
    */
   <T> T awaitOtherLeases(CompletableFuture<T> step, BooleanSupplier mayDeadlock) {
-    while (permits != null && !step.isDone()) {
+    while (ticket != null && !step.isDone()) {
       var _ =
           session
               .links()
               .awaitResult(
                   step.thenApply(_ -> true)
                       .completeOnTimeout(false, DEADLOCK_CHECK_MILLIS, TimeUnit.MILLISECONDS));
-      if (!step.isDone() && mayDeadlock.getAsBoolean() && getScheduler().mustYield(age)) {
+      if (!step.isDone() && mayDeadlock.getAsBoolean() && ticket.mustYield()) {
         throw new SessionFailure(Kind.YIELDED, "An older query needs the lease's memory");
       }
     }
@@ -128,33 +126,8 @@ record LeaseAdmission(
   }
 
   void close() {
-    if (permits != null) {
-      permits.ticket().close();
-      permits.memory().close();
-    }
-  }
-
-  private static Permits awaitPermits(
-      Session session, LoadedQuery query, AggregatorLease lease, InputPlan.Estimate estimate) {
-    Scheduler scheduler = session.worker().scheduler();
-    SessionLinks links = session.links();
-    FairQueue.Ticket ticket =
-        scheduler.enqueueQuery(
-            query.request().getProject(),
-            estimate.sentBytes(),
-            query.request().getBackground(),
-            Duration.ofMillis(lease.getAgeMillis()));
-    links.addEndListener(_ -> ticket.close());
-    try (MemoryWaiters.Waiter waiter = scheduler.addWaiter(query.getAge())) {
-      return new Permits(
-          ticket,
-          scheduler.awaitColumns(estimate.claimedColumns(), waiter, links),
-          scheduler.awaitMemory(
-              ticket.getPriority(),
-              estimate.missingBytes(),
-              session.channel().getMinHeapBytes(),
-              waiter,
-              links));
+    if (ticket != null) {
+      ticket.close();
     }
   }
 
@@ -177,13 +150,5 @@ record LeaseAdmission(
             .mapToLong(x -> circuit.countMinUnitBytes(x.getSlotCount(), x.liveWords().length))
             .sum(),
         minHeapBytes);
-  }
-
-  private Scheduler getScheduler() {
-    return session.worker().scheduler();
-  }
-
-  private long getMinHeapBytes() {
-    return session.channel().getMinHeapBytes();
   }
 }

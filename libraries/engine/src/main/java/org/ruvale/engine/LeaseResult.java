@@ -1,7 +1,7 @@
 package org.ruvale.engine;
 
 import org.jspecify.annotations.Nullable;
-import org.ruvale.engine.schedule.FairQueue;
+import org.ruvale.engine.schedule.Scheduler;
 
 /**
  * What a lease keeps for a release.
@@ -10,4 +10,4 @@ import org.ruvale.engine.schedule.FairQueue;
  * @param ticket null except on the leader
  */
 record LeaseResult(
-    LeasedChunks leased, long[] sums, FitUnits units, FairQueue.@Nullable Ticket ticket) {}
+    LeasedChunks leased, long[] sums, FitUnits units, Scheduler.@Nullable Ticket ticket) {}

@@ -102,7 +102,7 @@ final class LeaseSession {
             .orElse(List.of());
     List<PlannedChunk> planned = runner.compute(() -> planner.planChunks(selected, capacities));
     LeaseResult evaluated =
-        new EvaluationStage(leased, runner, admission.getTicket()).evaluateChunks(planned);
+        new EvaluationStage(leased, runner, admission.ticket()).evaluateChunks(planned);
     timer.endPhase("evaluate");
     Failpoints.hit("aggregator.evaluated");
 

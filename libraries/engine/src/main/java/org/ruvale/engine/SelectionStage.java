@@ -29,7 +29,7 @@ record SelectionStage(
         runner.runBatches(
             plan.packSelectionBatches(leased.chunks()),
             plan::estimateSelectionBytes,
-            admission.getTicket(),
+            admission.ticket(),
             (party, batch, batchIndex) -> {
               List<SelectedChunk> shares =
                   circuit

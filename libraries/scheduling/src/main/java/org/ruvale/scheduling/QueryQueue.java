@@ -13,12 +13,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
 /**
  * A gateway's unfinished queries. Only a few run at a time, so that those finish under any
- * overload. The others wait here, bound to no triple, in self-clocked fair queueing among projects.
- * Later queries pass an admitted one only while it can still meet its timeout. Prices come from
- * plans alone.
+ * overload. The others wait here, bound to no triple, in the order of their arrival. Only the
+ * queries of a sweep come after later ones, and only while they can still meet their timeouts.
+ * Prices come from plans alone. See journal/decisions/one-queue.md.
  */
 public final class QueryQueue {
   private static final int MAX_QUERY_COUNT = 4096;
@@ -26,7 +27,10 @@ public final class QueryQueue {
   private static final int SLOTS_PER_GROUP = 8;
 
   /** Each query runs several batches in parallel, so two keep a triple busy. */
-  private static final int PROJECT_SLOTS_PER_GROUP = 2;
+  private static final int SWEEP_SLOTS_PER_GROUP = 2;
+
+  /** The other slots are free for a query that arrives, however many sweeps run. */
+  private static final int ALL_SWEEPS_SLOTS_PER_GROUP = 6;
 
   /** The rest of a query's timeout is left for errors of the estimate. */
   private static final double USABLE_TIMEOUT_SHARE = 0.8;
@@ -46,7 +50,6 @@ public final class QueryQueue {
   private final Set<Entry> entries = new LinkedHashSet<>();
 
   private final Multiset<String> runningProjects = HashMultiset.create();
-  private double virtualTime;
 
   private enum State {
     /** It is on its way through the ledger, and counts as work ahead of later queries. */
@@ -61,7 +64,6 @@ public final class QueryQueue {
   public final class Entry implements AutoCloseable {
     private final String project;
     private final double price;
-    private final double finishTag;
 
     /** The time by which the query should finish. */
     private final long targetNanos;
@@ -74,12 +76,6 @@ public final class QueryQueue {
       targetNanos = ticker.read() + (long) (USABLE_TIMEOUT_SHARE * (double) timeout.toNanos());
       this.project = project;
       this.price = price;
-      finishTag =
-          price
-              + entries.stream()
-                  .filter(other -> other.project.equals(project) && other.isQueued())
-                  .mapToDouble(other -> other.finishTag)
-                  .reduce(virtualTime, Math::max);
     }
 
     /** Returns a future that completes when the query may start an attempt. */
@@ -87,7 +83,7 @@ public final class QueryQueue {
       synchronized (QueryQueue.this) {
         slot = new CompletableFuture<>();
         state = State.WAITING;
-        background = hasSweep(project);
+        markSweep(project);
         grantSlots();
         return slot;
       }
@@ -107,10 +103,7 @@ public final class QueryQueue {
       }
     }
 
-    /**
-     * Returns whether the query is part of a sweep and has left a slot free. On saturated workers a
-     * background query would starve.
-     */
+    /** Returns whether the query is part of a sweep, and yields to others on the workers. */
     public boolean isBackground() {
       synchronized (QueryQueue.this) {
         return background;
@@ -152,13 +145,14 @@ public final class QueryQueue {
           Duration.ofSeconds(5));
     }
     Entry entry = new Entry(project, price, timeout);
-    if (entry.finishTag <= virtualTime + price) {
+    entry.background = isSweep(project, 1);
+    if (!entry.background) {
       meter.recordArrival(project, price);
     }
     double seconds =
         canStartAtOnce(entry)
             ? 0
-            : Math.max(estimateFairSeconds(entry), estimateCommittedSeconds(entry));
+            : Math.max(estimateOrderedSeconds(entry), estimateCommittedSeconds(entry));
     double excessSeconds = seconds - USABLE_TIMEOUT_SHARE * timeout.toMillis() / 1e3;
     if (excessSeconds > 0) {
       throw new OverloadedException(
@@ -167,6 +161,7 @@ public final class QueryQueue {
           Duration.ofSeconds(Math.min(MAX_RETRY_SECONDS, (long) Math.ceil(excessSeconds))));
     }
     entries.add(entry);
+    markSweep(project);
     return entry;
   }
 
@@ -187,45 +182,36 @@ public final class QueryQueue {
   }
 
   private boolean canStartAtOnce(Entry entry) {
-    Multiset<String> projects = HashMultiset.create();
-    entries.stream()
-        .filter(other -> other.state != State.SUSPENDED)
-        .forEach(other -> projects.add(other.project));
-    int projectSlotCount = countProjectSlots();
-    int takenSlotCount =
-        projects.entrySet().stream()
-            .mapToInt(project -> Math.min(projectSlotCount, project.getCount()))
-            .sum();
-    return takenSlotCount < countSlots() && projects.count(entry.project) < projectSlotCount;
+    long aheadCount =
+        streamActiveEntries()
+            .filter(other -> other.state == State.RUNNING || !other.background)
+            .count();
+    return !entry.background && aheadCount < scaleSlots(SLOTS_PER_GROUP);
   }
 
   /**
-   * Returns the time until {@code entry} would finish in the fair order. Projects that have nothing
-   * queued will pass all but a project's first query, so its later ones get only the capacity that
-   * those leave.
+   * Returns the time until {@code entry} would finish in the queue's order. Sweeps share the
+   * capacity that other projects leave.
    */
-  private double estimateFairSeconds(Entry entry) {
-    double firstRoundPrice = entry.price;
-    double laterPrice = 0;
-    for (Entry other : entries) {
-      if (other.state == State.RUNNING) {
-        firstRoundPrice += other.price;
-      } else if (other.isQueued() && other.finishTag <= entry.finishTag) {
-        if (other.finishTag <= virtualTime + Math.max(entry.price, other.price)) {
-          firstRoundPrice += other.price;
-        } else {
-          laterPrice += other.price;
-        }
+  private double estimateOrderedSeconds(Entry entry) {
+    double aheadPrice = entry.price;
+    Map<String, Double> sweepPrices = new HashMap<>();
+    for (Entry other : streamActiveEntries().toList()) {
+      if (other.state == State.RUNNING || !other.background) {
+        aheadPrice += other.price;
+      } else if (entry.background) {
+        sweepPrices.merge(other.project, other.price, Double::sum);
       }
     }
+    double ownPrice = sweepPrices.getOrDefault(entry.project, 0.0);
+    double sweepPrice = sweepPrices.values().stream().mapToDouble(x -> Math.min(x, ownPrice)).sum();
     double capacity = meter.getCapacity();
     double spareCapacity =
         Math.clamp(
             capacity - meter.getArrivalRate(entry.project, entry.price),
             MIN_SPARE_CAPACITY_SHARE * capacity,
             MAX_SPARE_CAPACITY_SHARE * capacity);
-    boolean isFirstRound = entry.finishTag <= virtualTime + entry.price;
-    return firstRoundPrice / capacity + laterPrice / (isFirstRound ? capacity : spareCapacity);
+    return aheadPrice / capacity + sweepPrice / spareCapacity;
   }
 
   /**
@@ -242,7 +228,7 @@ public final class QueryQueue {
       }
     }
     double maxProjectSeconds =
-        entry.getRemainingSeconds(ticker.read()) * PROJECT_SLOTS_PER_GROUP / SLOTS_PER_GROUP;
+        entry.getRemainingSeconds(ticker.read()) * SWEEP_SLOTS_PER_GROUP / SLOTS_PER_GROUP;
     return entry.price / capacity
         + secondsByProject.values().stream()
             .mapToDouble(seconds -> Math.min(seconds, maxProjectSeconds))
@@ -267,53 +253,71 @@ public final class QueryQueue {
     return Long.MAX_VALUE;
   }
 
-  /** Returns the first query in the fair order, if possible of those up to the critical one. */
-  private Optional<Entry> findNextEntry(int projectSlotCount) {
+  /**
+   * Returns the oldest query that is not in the background, or else the oldest of the sweep with
+   * the fewest slots. If possible, it is one of those up to the critical query.
+   */
+  private Optional<Entry> findNextEntry() {
     List<Entry> waitingEntries =
-        entries.stream()
-            .filter(entry -> entry.state == State.WAITING)
-            .sorted(Comparator.comparingLong(entry -> entry.targetNanos))
-            .toList();
-    long criticalNanos = findCriticalTargetNanos(waitingEntries);
+        entries.stream().filter(entry -> entry.state == State.WAITING).toList();
+    long criticalNanos =
+        findCriticalTargetNanos(
+            waitingEntries.stream().sorted(Comparator.comparingLong(x -> x.targetNanos)).toList());
+    boolean hasSweepSlot =
+        entries.stream().filter(entry -> entry.state == State.RUNNING && entry.background).count()
+            < scaleSlots(ALL_SWEEPS_SLOTS_PER_GROUP);
+    int sweepSlotCount = scaleSlots(SWEEP_SLOTS_PER_GROUP);
     return waitingEntries.stream()
-        .filter(entry -> runningProjects.count(entry.project) < projectSlotCount)
+        .filter(entry ->
+            !entry.background
+                || (hasSweepSlot && runningProjects.count(entry.project) < sweepSlotCount))
         .min(
             Comparator.comparing((Entry entry) -> entry.targetNanos > criticalNanos)
-                .thenComparingDouble(entry -> entry.finishTag));
+                .thenComparingInt(
+                    entry -> entry.background ? runningProjects.count(entry.project) : -1));
   }
 
   private void grantSlots() {
-    int slotCount = countSlots();
-    int projectSlotCount = countProjectSlots();
+    int slotCount = scaleSlots(SLOTS_PER_GROUP);
     while (runningProjects.size() < slotCount) {
-      Optional<Entry> next = findNextEntry(projectSlotCount);
+      Optional<Entry> next = findNextEntry();
       if (next.isEmpty()) {
         break;
       }
       Entry entry = next.get();
       entry.state = State.RUNNING;
       runningProjects.add(entry.project);
-      entry.background =
-          (entry.background || hasSweep(entry.project)) && runningProjects.size() < slotCount;
-      virtualTime = Math.max(virtualTime, entry.finishTag - entry.price / 2);
       entry.slot.complete(null);
     }
     meter.setBusy(!runningProjects.isEmpty());
   }
 
-  /** Returns whether more queries of {@code project} have to wait than can run. */
-  private boolean hasSweep(String project) {
-    return entries.stream()
-            .filter(entry -> entry.project.equals(project) && entry.state != State.SUSPENDED)
-            .count()
-        > 2L * countProjectSlots();
+  /** Moves the queries of {@code project} that have not started to the background, if it sweeps. */
+  private void markSweep(String project) {
+    if (isSweep(project, 0)) {
+      entries.stream()
+          .filter(entry -> entry.project.equals(project) && entry.isQueued())
+          .forEach(entry -> entry.background = true);
+    }
   }
 
-  private int countSlots() {
-    return SLOTS_PER_GROUP * Math.max(1, groupCount.getAsInt());
+  /**
+   * Returns whether {@code project}, with {@code addedCount} more queries, has more than all others
+   * together and than half of the slots, or more than all slots. A busy project on saturated
+   * workers has neither.
+   */
+  private boolean isSweep(String project, int addedCount) {
+    long ownCount = streamActiveEntries().filter(entry -> entry.project.equals(project)).count();
+    long otherCount = streamActiveEntries().count() - ownCount;
+    int slotCount = scaleSlots(SLOTS_PER_GROUP);
+    return ownCount + addedCount > Math.clamp(otherCount, slotCount / 2, slotCount);
   }
 
-  private int countProjectSlots() {
-    return PROJECT_SLOTS_PER_GROUP * Math.max(1, groupCount.getAsInt());
+  private Stream<Entry> streamActiveEntries() {
+    return entries.stream().filter(entry -> entry.state != State.SUSPENDED);
+  }
+
+  private int scaleSlots(int slotsPerGroup) {
+    return slotsPerGroup * Math.max(1, groupCount.getAsInt());
   }
 }

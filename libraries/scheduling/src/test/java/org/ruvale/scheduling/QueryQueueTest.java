@@ -1,6 +1,7 @@
 package org.ruvale.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.ruvale.scheduling.QueueSimulation.Outcome.ANSWERED;
 import static org.ruvale.scheduling.QueueSimulation.Outcome.EXPIRED;
@@ -10,6 +11,7 @@ import static org.ruvale.scheduling.QueueSimulation.QUERIES_PER_SECOND;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,9 +132,9 @@ class QueryQueueTest {
       }
     }
 
-    for (int index = 0; index < 10; index++) {
-      assertThat(timedQueue.reserveEntry("study", 1, TIMEOUT).isBackground()).isFalse();
-    }
+    assertThatCode(
+            () -> IntStream.range(0, 10).forEach(_ -> timedQueue.reserveEntry("study", 1, TIMEOUT)))
+        .doesNotThrowAnyException();
   }
 
   @Test
@@ -159,23 +161,32 @@ class QueryQueueTest {
     }
   }
 
+  /** Beside few other queries, a project sweeps from its fifth; beside many, from its ninth. */
   @ParameterizedTest
-  @CsvSource({"4, false", "6, true"})
-  void queryBeyondItsProjectsSlotsWaitsAndOnlyASweepRunsInTheBackground(
-      int queryCount, boolean expectedBackground) {
-    QueryQueue.Entry first = queue.addEntry("a", 1, TIMEOUT);
-    assertThat(first.requestSlot()).isDone();
-    assertThat(queue.addEntry("a", 1, TIMEOUT).requestSlot()).isDone();
-    QueryQueue.Entry third = queue.addEntry("a", 1, TIMEOUT);
-    var slot = third.requestSlot();
-    for (int index = 3; index < queryCount; index++) {
-      assertThat(queue.addEntry("a", 1, TIMEOUT).requestSlot()).isNotDone();
+  @CsvSource({"0, 4", "3, 4", "6, 6", "30, 8"})
+  void onlyAProjectWithMostOfTheQueriesSweeps(int otherCount, int foregroundCount) {
+    IntStream.range(0, otherCount).forEach(x -> queue.addEntry("other-" + x, 1, TIMEOUT));
+    for (int index = 0; index < foregroundCount; index++) {
+      QueryQueue.Entry entry = queue.addEntry("a", 1, TIMEOUT);
+      assertThat(entry.requestSlot()).isDone();
+      assertThat(entry.isBackground()).isFalse();
     }
+    QueryQueue.Entry excess = queue.addEntry("a", 1, TIMEOUT);
+    assertThat(excess.requestSlot()).isNotDone();
+    assertThat(excess.isBackground()).isTrue();
+  }
 
-    assertThat(slot).isNotDone();
-    first.close();
-    assertThat(slot).isDone();
-    assertThat(third.isBackground()).isEqualTo(expectedBackground);
+  /** The busiest of the Zipf-distributed projects sends an eighth of the queries. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void queriesStartInTheOrderOfArrivalOnSaturatedWorkers(long seed) {
+    QueueSimulation simulation = new QueueSimulation(seed, QUERIES_PER_SECOND, 0.8);
+    simulation.runLoad(40, 1.1 * QUERIES_PER_SECOND, sampleProjects(simulation));
+    simulation.runLoad(60, 0, sampleProjects(simulation));
+
+    List<Query> queries = simulation.listQueries(_ -> true);
+    assertThat(queries).allMatch(query -> query.outcome == ANSWERED);
+    assertThat(queries.stream().map(query -> query.startedAt).toList()).isSorted();
   }
 
   private static void recordCompletions(

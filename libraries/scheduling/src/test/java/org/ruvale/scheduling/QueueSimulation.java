@@ -34,6 +34,7 @@ final class QueueSimulation extends Ticker {
     String project = "";
     Outcome outcome = Outcome.OPEN;
     double submittedAt;
+    double startedAt = Double.NaN;
     double endedAt;
     private double remainingWork;
     private QueryQueue.@Nullable Entry entry;
@@ -86,6 +87,7 @@ final class QueueSimulation extends Ticker {
         submitQuery(projects.get());
       }
       List<Query> running = listRunningQueries();
+      running.stream().filter(x -> Double.isNaN(x.startedAt)).forEach(x -> x.startedAt = now);
       double speed = Math.min(1 / 3.0, tripleCount / 2.0 / running.size());
       running.forEach(query -> query.remainingWork -= speed * STEP_SECONDS);
       for (Query query : List.copyOf(openQueries)) {

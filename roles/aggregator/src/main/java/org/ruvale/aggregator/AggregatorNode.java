@@ -131,7 +131,6 @@ public final class AggregatorNode implements RoleServer {
                     AggregatorSettings.computeHeapBytes(settings.queryMemoryPercent()),
                     settings.maxConcurrentBatches(),
                     settings.maxQueuedQueries()),
-                context.ticker(),
                 () -> network.getDelays(context.self().organization())),
             sliceShares,
             new CachePolicy(),

@@ -11,11 +11,11 @@ import java.util.concurrent.CompletableFuture;
  * Lets one query at a time fetch and replicate a column. Later queries wait for it and then use the
  * cache, so after a start or a failover a column crosses the links once.
  */
-public final class ColumnClaims {
+final class ColumnClaims {
   private final Map<HashCode, Claim> claimsByColumn = new HashMap<>();
 
   /** One query's columns. It is closed when they are cached, or when the query has failed. */
-  public final class Claim implements AutoCloseable {
+  final class Claim implements AutoCloseable {
     private final Set<Claim> earlierClaims = new HashSet<>();
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 

@@ -12,11 +12,11 @@ import java.util.concurrent.ConcurrentHashMap;
  * its query have their inputs, so two queries can each hold what the other waits for. The younger
  * one then yields (wound-wait), and the oldest query of the network always proceeds. Thread-safe.
  */
-public final class MemoryWaiters {
+final class MemoryWaiters {
   private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
 
   /** A lease that waits. Closing it removes it. */
-  public final class Waiter implements AutoCloseable {
+  final class Waiter implements AutoCloseable {
     private final QueryAge age;
     private final CompletableFuture<Boolean> forced = new CompletableFuture<>();
     private final CompletableFuture<Boolean> promoted = new CompletableFuture<>();

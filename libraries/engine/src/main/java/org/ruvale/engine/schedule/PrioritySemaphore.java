@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.ruvale.transport.SessionLinks;
 
 /** A weighted semaphore that serves the waiter with the lowest priority value first. */
 public final class PrioritySemaphore {
@@ -34,6 +35,20 @@ public final class PrioritySemaphore {
     /** Waits for the capacity; returns false if the permit was closed first. */
     public boolean awaitGrant() {
       return granted.join();
+    }
+
+    /** Waits for the capacity, or throws the failure of {@code links}. Returns this permit. */
+    Permit awaitGrant(SessionLinks links) {
+      if (!awaitGrant()) {
+        links.checkOpen();
+      }
+      return this;
+    }
+
+    /** Makes the end of {@code links} close this permit, and returns it. */
+    Permit closeWith(SessionLinks links) {
+      links.addEndListener(_ -> close());
+      return this;
     }
 
     /** Returns the part of a granted permit's weight that exceeds {@code maxWeight}. */

@@ -2,12 +2,18 @@ package org.ruvale.engine.schedule;
 
 import static java.util.Comparator.comparingLong;
 
-/** A total order of the attempts, on which all workers agree. The oldest is the least. */
+import java.time.Duration;
+
+/**
+ * The one order in which workers grant memory and start batches, and on which all of them agree.
+ * The oldest attempt is the least, which minimizes the longest wait.
+ */
 public record QueryAge(long startMillis, long attemptId) implements Comparable<QueryAge> {
-  /** A background query counts as much younger as it does in the {@link FairQueue}. */
+  /** A quarter of the default timeout, so that a sweep's query does not expire on a worker. */
+  private static final Duration BACKGROUND_DELAY = Duration.ofSeconds(15);
+
   public static QueryAge create(long startMillis, boolean background, long attemptId) {
-    return new QueryAge(
-        startMillis + (background ? FairQueue.BACKGROUND_DELAY.toMillis() : 0), attemptId);
+    return new QueryAge(startMillis + (background ? BACKGROUND_DELAY.toMillis() : 0), attemptId);
   }
 
   @Override

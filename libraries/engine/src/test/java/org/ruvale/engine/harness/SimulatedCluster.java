@@ -1,6 +1,5 @@
 package org.ruvale.engine.harness;
 
-import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.util.SecretBytes;
@@ -187,8 +186,7 @@ public final class SimulatedCluster {
         () -> config,
         (sessionId, peers) -> network.openSession(node, sessionId, peers),
         layout,
-        new Scheduler(
-            limits, Ticker.systemTicker(), () -> new LinkDelays(path.roundTrip(), Duration.ZERO)),
+        new Scheduler(limits, () -> new LinkDelays(path.roundTrip(), Duration.ZERO)),
         new SliceShareCache(CACHE_BYTES),
         new CachePolicy(),
         new WorkerLoad(),

@@ -46,7 +46,7 @@ public final class SimulatedNetwork {
   private final AtomicLongMap<String> sentBytesByOperator = AtomicLongMap.create();
   private final Set<String> killedWorkers = ConcurrentHashMap.newKeySet();
 
-  SimulatedNetwork(Path path) {
+  public SimulatedNetwork(Path path) {
     this.path = path;
   }
 
@@ -61,7 +61,7 @@ public final class SimulatedNetwork {
     endpoints.values().forEach(Endpoint::failIfKilled);
   }
 
-  SessionLinks openSession(NodeDescriptor self, long sessionId, List<NodeDescriptor> peers) {
+  public SessionLinks openSession(NodeDescriptor self, long sessionId, List<NodeDescriptor> peers) {
     Endpoint endpoint = getEndpoint(sessionId, self);
     endpoint.peers = peers;
     endpoint.failIfKilled();

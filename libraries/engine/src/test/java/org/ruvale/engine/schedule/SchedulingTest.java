@@ -3,7 +3,6 @@ package org.ruvale.engine.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import com.google.common.base.Ticker;
 import com.google.common.hash.HashCode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -13,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,91 +21,6 @@ import org.ruvale.transport.LinkDelays;
 
 @Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SchedulingTest {
-  private static final long QUERY_BYTES = 100_000_000;
-  private static final Duration SECOND = Duration.ofSeconds(1);
-
-  private final AtomicLong clock = new AtomicLong();
-  private final FairQueue queue =
-      new FairQueue(
-          12,
-          new Ticker() {
-            @Override
-            public long read() {
-              return clock.get();
-            }
-          });
-
-  @Test
-  void cheapQueryPassesExpensiveOneOnlyWhileThatIsRecent() {
-    long expensive =
-        queue.enqueue("a", QUERY_BYTES, false, Duration.ZERO).orElseThrow().getPriority();
-    long cheap = QUERY_BYTES / 20;
-    assertThat(queue.enqueue("b", cheap, false, Duration.ZERO).orElseThrow().getPriority())
-        .isLessThan(expensive);
-    clock.set(11 * SECOND.toNanos());
-    assertThat(queue.enqueue("c", cheap, false, Duration.ZERO).orElseThrow().getPriority())
-        .isGreaterThan(expensive);
-  }
-
-  @Test
-  void repeatedTasksKeepTheirQuerysAgeUntilItIsLong() {
-    clock.set(9 * SECOND.toNanos());
-    FairQueue.Ticket other = queue.enqueue("a", QUERY_BYTES, false, Duration.ZERO).orElseThrow();
-    clock.set(10 * SECOND.toNanos());
-    FairQueue.Ticket repeated =
-        queue.enqueue("b", QUERY_BYTES, false, SECOND.multipliedBy(2)).orElseThrow();
-
-    assertThat(repeated.getPriority()).isLessThan(other.getPriority());
-    assertThat(repeated.addBatch(60, 100)).isFalse();
-    assertThat(repeated.addBatch(60, 100)).isTrue();
-    assertThat(repeated.getYieldingPriority()).isGreaterThan(other.getPriority());
-  }
-
-  @Test
-  void similarQueriesAndAProjectsLaterOnesKeepTheOrderOfArrival() {
-    long first =
-        queue.enqueue("a", 2 * QUERY_BYTES, false, Duration.ZERO).orElseThrow().getPriority();
-    clock.set(1);
-    assertThat(queue.enqueue("b", QUERY_BYTES, false, Duration.ZERO).orElseThrow().getPriority())
-        .isGreaterThan(first);
-    assertThat(queue.enqueue("b", 1, false, Duration.ZERO).orElseThrow().getPriority())
-        .isGreaterThan(first);
-  }
-
-  @Test
-  void floodingProjectIsRefusedWhileAnotherIsServedEarly() {
-    FairQueue.Ticket first =
-        queue.enqueue("flood", QUERY_BYTES, false, Duration.ZERO).orElseThrow();
-    for (int i = 0; i < 5; i++) {
-      assertThat(queue.enqueue("flood", QUERY_BYTES, false, Duration.ZERO)).isPresent();
-    }
-    assertThat(queue.enqueue("flood", QUERY_BYTES, false, Duration.ZERO)).isEmpty();
-    assertThat(
-            queue.enqueue("other", QUERY_BYTES, false, Duration.ZERO).orElseThrow().getPriority())
-        .isEqualTo(first.getPriority());
-  }
-
-  @Test
-  void backgroundQueryYieldsToLaterQueriesOfOtherProjects() {
-    FairQueue.Ticket sweep = queue.enqueue("sweep", QUERY_BYTES, true, Duration.ZERO).orElseThrow();
-    clock.set(10 * SECOND.toNanos());
-    assertThat(queue.hasOtherForegroundQuery("sweep")).isFalse();
-    FairQueue.Ticket other =
-        queue.enqueue("other", QUERY_BYTES, false, Duration.ZERO).orElseThrow();
-
-    assertThat(other.getPriority()).isLessThan(sweep.getPriority());
-    assertThat(queue.hasOtherForegroundQuery("sweep")).isTrue();
-  }
-
-  @Test
-  void finishedQueriesLeaveNoBacklog() {
-    for (int i = 0; i < 200; i++) {
-      queue.enqueue("a", QUERY_BYTES, false, Duration.ZERO).orElseThrow().close();
-    }
-    assertThat(queue.enqueue("a", QUERY_BYTES, false, Duration.ZERO).orElseThrow().getPriority())
-        .isZero();
-  }
-
   @Test
   void semaphoreGrantsByPriorityAndSkipsWithdrawnRequests() {
     PrioritySemaphore semaphore = new PrioritySemaphore(10);
@@ -235,7 +148,7 @@ class SchedulingTest {
       long pathMillis, long queueingMillis, long heapGibibytes, double expectedFactor) {
     var delays = new LinkDelays(Duration.ofMillis(pathMillis), Duration.ofMillis(queueingMillis));
 
-    assertThat(Scheduler.computeWindowFactor(delays, 1, heapGibibytes << 30))
+    assertThat(BatchWindow.computeWindowFactor(delays, 1, heapGibibytes << 30))
         .isEqualTo(expectedFactor);
   }
 
@@ -245,9 +158,9 @@ class SchedulingTest {
   void smallHeapRunsFewerFullBatches(long heapMebibytes, int expectedBatchCount) {
     long windowBytes = 12 * (16 << 20);
 
-    assertThat(windowBytes / Scheduler.computeBatchWeight(32 << 20, heapMebibytes << 20))
+    assertThat(windowBytes / BatchWindow.computeBatchWeight(32 << 20, heapMebibytes << 20))
         .isEqualTo(expectedBatchCount);
-    assertThat(windowBytes / Scheduler.computeBatchWeight(1 << 16, heapMebibytes << 20))
+    assertThat(windowBytes / BatchWindow.computeBatchWeight(1 << 16, heapMebibytes << 20))
         .isEqualTo(48);
   }
 
@@ -258,7 +171,7 @@ class SchedulingTest {
     assertThat(
             12
                 * (16 << 20)
-                / Scheduler.computeBatchWeight(sentMebibytes << 20, heapMebibytes << 20))
+                / BatchWindow.computeBatchWeight(sentMebibytes << 20, heapMebibytes << 20))
         .isEqualTo(expectedBatchCount);
   }
 
@@ -266,9 +179,7 @@ class SchedulingTest {
   void limitsFollowTheLeastHeapOfTheTriple() {
     var scheduler =
         new Scheduler(
-            new Scheduler.Limits(Runtime.getRuntime().maxMemory() / 100 * 17, 12, 512),
-            Ticker.systemTicker(),
-            null);
+            new Scheduler.Limits(Runtime.getRuntime().maxMemory() / 100 * 17, 12, 512), null);
     long heapBytes = Runtime.getRuntime().maxMemory();
 
     assertThat(scheduler.getMaxQueryBytes(heapBytes / 4))
@@ -281,9 +192,7 @@ class SchedulingTest {
   void unitsOfAllFitsTogetherStayWithinTheirPartOfTheLeastHeap() {
     var scheduler =
         new Scheduler(
-            new Scheduler.Limits(Runtime.getRuntime().maxMemory() / 100 * 17, 12, 512),
-            Ticker.systemTicker(),
-            null);
+            new Scheduler.Limits(Runtime.getRuntime().maxMemory() / 100 * 17, 12, 512), null);
     long minHeapBytes = Runtime.getRuntime().maxMemory() / 4;
 
     assertThat(scheduler.tryReserveUnits(minHeapBytes / 5, minHeapBytes)).isEmpty();

@@ -5,6 +5,7 @@ import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
 import com.google.common.collect.Comparators;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -230,6 +231,7 @@ public final class QueryRunner {
             .build(),
         EpochNumber.fromQuery(query),
         getWeight(compiled),
+        Instant.ofEpochMilli(query.getSubmittedAtMillis()),
         context.clock().instant().plus(timeout),
         query.getAdoptionCount(),
         query.getTicket());

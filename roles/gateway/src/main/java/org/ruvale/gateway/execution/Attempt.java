@@ -2,12 +2,10 @@ package org.ruvale.gateway.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,7 +55,7 @@ final class Attempt {
   private final Consumer<AggregatorFailure> onWorkerFailure;
   private final QuerySchedule schedule;
   private final WorkerCalls calls;
-  private final Stopwatch age;
+
   private final Map<String, Triple> triplesByName;
   private final List<Grant> grants = new ArrayList<>();
   private final Map<Long, Grant> liveGrantsById = new HashMap<>();
@@ -71,7 +69,6 @@ final class Attempt {
   Attempt(
       Environment environment,
       ExecutionRequest query,
-      Instant startedAt,
       Options options,
       Consumer<AggregatorFailure> onWorkerFailure) {
     context = environment.context();
@@ -79,7 +76,7 @@ final class Attempt {
     selector = environment.selector();
     this.options = options;
     this.onWorkerFailure = onWorkerFailure;
-    age = Stopwatch.createStarted(context.ticker());
+
     triplesByName = Maps.uniqueIndex(options.triples(), Triple::getName);
     schedule = new QuerySchedule(environment.loads(), query.getRelativePrice(), options.policy());
     calls =
@@ -93,7 +90,7 @@ final class Attempt {
                 .setEpoch(query.epoch().value())
                 .setAttemptId(RANDOM.nextLong())
                 .setBackground(options.background())
-                .setStartMillis(startedAt.toEpochMilli())
+                .setStartMillis(query.submittedAt().toEpochMilli())
                 .setTicket(query.ticket())
                 .build());
   }
@@ -162,7 +159,7 @@ final class Attempt {
       grants.add(grant);
       liveGrantsById.put(grant.id(), grant);
       weightedGrants.add(grant);
-      AggregatorCommand command = grant.createCommand(age.elapsed());
+      AggregatorCommand command = grant.createCommand();
       for (NodeDescriptor worker : grant.triple().workers()) {
         monitor.addWeight(worker, grant.getWeight());
         calls.sendCommand(worker, command);

@@ -13,6 +13,7 @@ import org.ruvale.wire.AggregatorAdmittedPlan;
  * @param queryId the identifier under which the ledger holds the query's reservation or debit
  * @param canonicalQuery the canonical query text, which every worker compiles for itself
  * @param weight the estimated cost for each record, at least 1
+ * @param submittedAt on control's clock, so that all gateways' queries have one order
  * @param deadline the time after which the query is refused instead of retried
  * @param adoptionCount the runs that gateways have started after the first
  * @param ticket shows the sites that control has admitted the query; empty for an adopted query
@@ -24,6 +25,7 @@ public record ExecutionRequest(
     AggregatorAdmittedPlan admittedPlan,
     EpochNumber epoch,
     long weight,
+    Instant submittedAt,
     Instant deadline,
     int adoptionCount,
     AdmissionTicket ticket) {

@@ -2,7 +2,6 @@ package org.ruvale.gateway.execution;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,7 +38,7 @@ record Grant(
     return (long) Math.ceil(lease.cost() * ExecutionRequest.FIXED_PRICE);
   }
 
-  AggregatorCommand createCommand(Duration age) {
+  AggregatorCommand createCommand() {
     return AggregatorCommand.newBuilder()
         .setLease(
             AggregatorLease.newBuilder()
@@ -48,8 +47,7 @@ record Grant(
                 .setTasks(ByteString.copyFrom(lease.tasks().toByteArray()))
                 .setHomeTasks(ByteString.copyFrom(lease.homeTasks().toByteArray()))
                 .addAllRowOwners(Lists.transform(rowOwners, Triple::toMessage))
-                .setWeight(getWeight())
-                .setAgeMillis(age.toMillis()))
+                .setWeight(getWeight()))
         .build();
   }
 }

@@ -16,11 +16,13 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.error.RefusedException;
+import org.ruvale.mpc.circuit.Execution;
 import org.ruvale.node.Backoff;
 import org.ruvale.node.NodeContext;
 import org.ruvale.scheduling.QueryQueue;
 import org.ruvale.scheduling.QuerySchedule.Policy;
 import org.ruvale.scheduling.TripleLoads;
+import org.ruvale.trace.Trace;
 import org.ruvale.wire.AggregatorFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
 import org.slf4j.Logger;
@@ -91,7 +93,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
   private final class RetryingExecution implements Execution {
     private final ExecutionRequest request;
     private final boolean alreadyDebited;
-    private final Instant startedAt = context.clock().instant();
+
     private final CompletableFuture<Void> inputsReady = new CompletableFuture<>();
     private final CompletableFuture<Void> debitCommitted = new CompletableFuture<>();
     private final CompletableFuture<long[]> result = new CompletableFuture<>();
@@ -167,8 +169,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
                 isEven ? Policy.ROUND_ROBIN : Policy.EARLIEST_FINISH,
                 entry.isBackground(),
                 timeoutCount);
-        Attempt attempt =
-            new Attempt(environment, request, startedAt, options, this::reportFailure);
+        Attempt attempt = new Attempt(environment, request, options, this::reportFailure);
         try {
           return runAttempt(attempt);
         } catch (AttemptFailedException e) {
@@ -190,6 +191,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     }
 
     private void awaitSlot() {
+      Trace trace = new Trace(request.queryId().text());
       CompletableFuture<Void> slot = entry.requestSlot();
       while (!slot.isDone()) {
         slot.copy()
@@ -197,6 +199,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
             .join();
         checkActive();
       }
+      trace.endPhase("queue");
     }
 
     private long[] runAttempt(Attempt attempt) throws AttemptFailedException {

@@ -1,6 +1,5 @@
 package org.ruvale.gateway.execution;
 
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -65,9 +64,9 @@ final class WorkerWarmer implements AutoCloseable {
     }
 
     var options = new Attempt.Options(group, Policy.EARLIEST_FINISH_WITHOUT_HEDGES, true, 1);
-    Instant now = environment.context().clock().instant();
+
     try {
-      new Attempt(environment, query.get(), now, options, _ -> {}).run(() -> {}, () -> {});
+      new Attempt(environment, query.get(), options, _ -> {}).run(() -> {}, () -> {});
       recordQuery(query.get());
     } catch (AttemptFailedException e) {
       LOGGER.debug("a warm-up query failed: {}", e.getMessage());

@@ -9,7 +9,8 @@ class ExecutionRequestTest {
   @ParameterizedTest
   @CsvSource({"0, 30", "1, 60", "3, 240", "6, 1920", "70, 1920"})
   void attemptTimeoutDoublesWithEachAdoption(int adoptionCount, long expectedMinutes) {
-    var request = new ExecutionRequest("p", null, "", null, null, 1, null, adoptionCount, null);
+    var request =
+        new ExecutionRequest("p", null, "", null, null, 1, null, null, adoptionCount, null);
 
     assertThat(request.computeAttemptTimeout()).hasMinutes(expectedMinutes);
   }
