@@ -52,6 +52,19 @@ The figures are medians of seeds 11 to 15, static → tasks.
 - Hedges repeated under 1% of the work without faults. So the gain is from the assignment, and hedges matter for sudden faults.
 - The first version of the p99 test compared runs with different arrivals, and failed for that reason. All runs of a seed now get the same queries.
 
+## Repeated divisions
+
+Workers cache row counters by a lease's set of slices, and nearly every division was new. Rounding the quotas would still change all leases whenever one triple's rate
+crosses a step. So a gateway repeats a recent division that is nearly as fast. Means of five seeds, 600 s at half of the capacity; the simulation has no caches, and so shows only the cost.
+
+| tolerance | new leases at 2, 8, 20 triples | mean wait, s |
+|---|---|---|
+| none | 44%, 100%, 100% | 2.32, 2.60, 2.74 |
+| 1.1 | 6%, 30%, 36% | 2.29, 2.60, 2.75 |
+| **1.2** | 3%, 17%, 21% | 2.34, 2.63, 2.90 |
+| 1.35 | 1%, 8%, 12% | 2.28, 2.72, 2.91 |
+| 1.5 | 1%, 8%, 10% | 2.30, 2.87, 2.95 |
+
 ## The row exchange
 
 The first version kept the row masks of [growth](growth.md), for a triple's whole home set. Leases differ from query to query, so that forwarded
@@ -77,11 +90,10 @@ Whether a fault met a running query was not recorded. The run shows that the par
 In the order of their expected effect. Nothing has run on separate machines.
 
 1. **Measure.** Shaped links on one machine first, with `gateway.shard_count`. The simulation has no caches, so the cost of warming the second homes is unknown, and so is
-   how far the rates drift when rounds dominate. If varying leases cost too much, round the quotas in `TaskDivision`.
+   how far the rates drift when rounds dominate.
 2. **Standby shares.** Every lease still evaluates all rows of a replaced site, and every worker stores them. Evaluate them in the row owner's triple, and forward the result like a site's.
 3. **Owners of row ranges.** An owner has whole sites, so the largest site bounds the fetch. `ColumnRange` needs an end, and `SliceRows` a range of chunks.
 4. **Warm a new epoch or a merged segment** at both homes. A warm-up fills only those of a triple's home tasks that it gets.
 5. **Task costs.** All tasks count as equal, which leaves a query's busiest triple about 1.4 times the mean at 20 triples. Workers could report each task's size in coarse steps, which is a decision on what gateways may learn.
-6. **One queue.** The leader of a triple still orders memory and batches itself (`FairQueue`, `Scheduler`), in bytes, because several gateways share it. The party links have no priorities of their own.
-7. **A Newton fit** is not hedged during its steps, and repeats them all after a fault. It yields between batches after 768 MB, which no benchmark has measured.
-8. **Sessions in one process.** `LeaseSession` and `ReleaseSession` are tested only with real workers, through `ScriptedAttempt`.
+6. **Links.** The leader of a triple [orders memory and batches](one-queue.md), and throttles deferred ones. The party links have no priorities of their own.
+7. **A Newton fit** is not hedged during its steps, and repeats them all after a fault.

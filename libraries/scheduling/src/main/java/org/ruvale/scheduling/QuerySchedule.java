@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -236,11 +237,24 @@ public final class QuerySchedule {
     double lateSeconds = computeStageSeconds(node, nowSeconds) - expectedSeconds;
     if (lateSeconds > Math.max(MIN_LATE_SECONDS, (LATE_DURATION_RATIO - 1) * expectedSeconds)) {
       chooseDivision(node.lease.tasks(), removeTriple(listGroups.get(), node.lease.triple()))
-          .filter(choice -> choice.division().finishSeconds() < lateSeconds)
+          .filter(choice -> estimateHedgeSeconds(choice, expectedSeconds) < lateSeconds)
           .ifPresent(choice -> {
             addLeases(choice, node.children, true, nowSeconds);
           });
     }
+  }
+
+  /**
+   * A price can understate a query's work severalfold. On a busy triple that error would cost other
+   * queries' time, so the work then counts as long as it took for the query's other leases.
+   */
+  private double estimateHedgeSeconds(Choice choice, double expectedSeconds) {
+    Set<String> triples = choice.division().tasksByTriple().keySet();
+    double backlogSeconds =
+        triples.stream().mapToDouble(loads::estimateBacklogSeconds).max().orElseThrow();
+    return Math.max(
+        choice.division().finishSeconds(),
+        backlogSeconds > 0 ? backlogSeconds + expectedSeconds / triples.size() : 0);
   }
 
   private static List<TripleGroup> removeTriple(List<TripleGroup> groups, String triple) {
@@ -259,12 +273,17 @@ public final class QuerySchedule {
     Collections.rotate(rotatedGroups, loads.takeTurn());
     return rotatedGroups.stream()
         .min(comparingDouble(this::estimateBacklogSeconds))
-        .map(group ->
-            new Choice(
-                group,
-                policy == Policy.ROUND_ROBIN
-                    ? TaskDivision.dealTasks(tasks, group)
-                    : TaskDivision.divideTasks(tasks, group, this::getSpeed)));
+        .map(group -> new Choice(group, divideTasks(tasks, group)));
+  }
+
+  private TaskDivision divideTasks(BitSet tasks, TripleGroup group) {
+    if (policy == Policy.ROUND_ROBIN) {
+      return TaskDivision.dealTasks(tasks, group);
+    }
+    TaskDivision fastest = TaskDivision.divideTasks(tasks, group, this::getSpeed);
+    return roots.isEmpty()
+        ? loads.getRecentDivisions().chooseDivision(group, fastest, this::getSpeed)
+        : fastest;
   }
 
   private double estimateBacklogSeconds(TripleGroup group) {

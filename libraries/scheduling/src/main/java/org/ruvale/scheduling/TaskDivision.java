@@ -18,7 +18,11 @@ import java.util.function.Function;
  */
 record TaskDivision(Map<String, BitSet> tasksByTriple, double finishSeconds) {
   /** When a triple could start a task, and how long it needs for each. */
-  record Speed(double backlogSeconds, double taskSeconds) {}
+  record Speed(double backlogSeconds, double taskSeconds) {
+    double computeFinishSeconds(int taskCount) {
+      return backlogSeconds + taskCount * taskSeconds;
+    }
+  }
 
   private static final class Candidate {
     final String triple;
@@ -31,10 +35,16 @@ record TaskDivision(Map<String, BitSet> tasksByTriple, double finishSeconds) {
       this.triple = triple;
       this.speed = speed;
     }
+  }
 
-    double computeFinishSeconds(int count) {
-      return speed.backlogSeconds() + count * speed.taskSeconds();
-    }
+  static TaskDivision create(Map<String, BitSet> tasksByTriple, Function<String, Speed> getSpeed) {
+    return new TaskDivision(
+        tasksByTriple,
+        tasksByTriple.entrySet().stream()
+            .mapToDouble(
+                x -> getSpeed.apply(x.getKey()).computeFinishSeconds(x.getValue().cardinality()))
+            .max()
+            .orElse(0));
   }
 
   /** Deals {@code tasks} to the usable triples in turn. A segment's largest chunks are adjacent. */
@@ -59,7 +69,8 @@ record TaskDivision(Map<String, BitSet> tasksByTriple, double finishSeconds) {
             .map(homes -> homes.stream().map(candidates::get).toList())
             .toList();
     for (List<Candidate> homes : homesByTask) {
-      Collections.min(homes, comparingDouble(x -> x.computeFinishSeconds(x.quota + 1))).quota++;
+      Collections.min(homes, comparingDouble(x -> x.speed.computeFinishSeconds(x.quota + 1)))
+          .quota++;
     }
     // That gives an idle triple a prefix of the tasks, which may have all chunks or none. So the
     // tasks are dealt again in proportion to the quotas, which then hold in any range of them.
@@ -70,14 +81,12 @@ record TaskDivision(Map<String, BitSet> tasksByTriple, double finishSeconds) {
       home.taskCount++;
     }
     Map<String, BitSet> tasksByTriple = new LinkedHashMap<>();
-    double finishSeconds = 0;
+
     for (Candidate candidate : candidates.values()) {
       if (candidate.taskCount > 0) {
         tasksByTriple.put(candidate.triple, candidate.tasks);
-        finishSeconds =
-            Math.max(finishSeconds, candidate.computeFinishSeconds(candidate.taskCount));
       }
     }
-    return new TaskDivision(tasksByTriple, finishSeconds);
+    return create(tasksByTriple, getSpeed);
   }
 }

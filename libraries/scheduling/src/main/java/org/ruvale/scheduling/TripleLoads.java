@@ -31,6 +31,7 @@ public final class TripleLoads {
 
   private final ToDoubleFunction<String> getOtherCost;
   private final Map<String, Load> loads = new HashMap<>();
+  private final RecentDivisions recentDivisions = new RecentDivisions();
   private double updatedAtSeconds = Double.NaN;
   private double meanRate = INITIAL_RATE;
   private int turnCount;
@@ -53,6 +54,11 @@ public final class TripleLoads {
   /** Returns the time that the triple needs for its unfinished work. */
   synchronized double estimateBacklogSeconds(String triple) {
     return (getLoad(triple).leasedCost + getOtherCost.applyAsDouble(triple)) / getRate(triple);
+  }
+
+  /** The caller must hold this object's lock. */
+  RecentDivisions getRecentDivisions() {
+    return recentDivisions;
   }
 
   /** Returns a counter that breaks ties, so that equal triples take turns. */

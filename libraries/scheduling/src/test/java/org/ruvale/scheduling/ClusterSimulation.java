@@ -7,10 +7,13 @@ import com.google.common.math.Quantiles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -86,6 +89,7 @@ final class ClusterSimulation extends Ticker {
   private final List<Query> runningQueries = new ArrayList<>();
   private double now;
   private double spentWork;
+  private final Set<BitSet> leasedTaskSets = new HashSet<>();
 
   ClusterSimulation(long seed, int tripleCount) {
     random = new SplittableRandom(seed);
@@ -182,6 +186,10 @@ final class ClusterSimulation extends Ticker {
     return spentWork;
   }
 
+  int countDistinctLeases() {
+    return leasedTaskSets.size();
+  }
+
   private void advanceQuery(Query query) {
     QuerySchedule schedule = query.schedule;
     for (Lease lease : schedule.grantLeases(this::listGroups, now)) {
@@ -193,6 +201,7 @@ final class ClusterSimulation extends Ticker {
       run.remainingWork =
           query.work * lease.tasks().stream().mapToDouble(x -> sharesByTask[x]).sum();
       query.runs.put(lease.index(), run);
+      leasedTaskSets.add(lease.tasks());
     }
     query.runs.values().forEach(run -> advanceRun(query, run));
     if (Double.isNaN(query.debitedAt) && schedule.isFetched()) {

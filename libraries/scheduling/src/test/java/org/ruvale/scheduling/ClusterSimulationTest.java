@@ -80,6 +80,10 @@ class ClusterSimulationTest {
     assertThat(large.computeP99(Query::isAnswered)).isLessThan(1.5 * smallP99);
     assertThat(faulty.computeP99(Query::isAnswered)).isLessThan(2 * smallP99);
     assertThat(faulty.listQueries(query -> query.isRefused)).isEmpty();
+    assertThat(small.countDistinctLeases())
+        .isLessThan(2 * small.listQueries(_ -> true).size() / 10);
+    assertThat(large.countDistinctLeases())
+        .isLessThan(tripleCount * large.listQueries(_ -> true).size() / 2);
     assertThat(large.getSpentWork()).isLessThan(1.05 * large.sumAnsweredWork());
   }
 

@@ -56,6 +56,17 @@ class QueryScheduleTest {
     assertThat(grantLeases(2)).isEmpty();
   }
 
+  /** Each of the two other homes would need 0.5 s, although the prices say less. */
+  @Test
+  void homesWithOtherWorkHedgeOnlyAfterTheMeasuredDuration() {
+    var quick = new QuerySchedule(loads, 30, Policy.ROUND_ROBIN);
+    quick.grantLeases(this::listGroups, 1).forEach(lease -> quick.recordEvaluated(lease, 1));
+    var _ = new QuerySchedule(loads, 3, Policy.ROUND_ROBIN).grantLeases(this::listGroups, 1);
+
+    assertThat(grantLeases(1.55)).isEmpty();
+    assertThat(grantLeases(3)).isNotEmpty();
+  }
+
   @Test
   void roundRobinGivesAnyThreeAdjacentTasksToThreeTriples() {
     List<Lease> leases =

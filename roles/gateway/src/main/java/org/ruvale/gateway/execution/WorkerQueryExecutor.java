@@ -16,7 +16,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.error.RefusedException;
-import org.ruvale.mpc.circuit.Execution;
 import org.ruvale.node.Backoff;
 import org.ruvale.node.NodeContext;
 import org.ruvale.scheduling.QueryQueue;
