@@ -39,6 +39,20 @@ The median pays for it. With workers that share their time equally, as in the co
 
 The order needs no cost. Prices remain for the admission's estimate and the division of tasks, and bytes for the window and the memory.
 
+## Between operators
+
+The lanes of 100 standard queries were recorded in the harness, at 42M records on two triples, and replayed in virtual time: 600 Poisson arrivals, 1 Gbit/s for each
+pair of operators, 20 ms. A lone query's median was 2.3 s, against 2.6 s on real machines.
+
+| links | p50, p95, p99 at 0.6 queries/s | at 1 query/s |
+|---|---|---|
+| shared equally by the lanes | 2.6, 4.7, 5.8 s | 3.5, 8.7, 11.1 s |
+| the oldest query first | 2.5, 4.0, 4.8 s | 3.1, 5.6, 7.7 s |
+| the same, 32 ns younger for each sent byte | 2.5, 4.6, 5.8 s | 2.9, 7.1, 8.1 s |
+
+The heaviest queries are the p99, so nothing should demote them. With such links, a window of 9 times the default gained nothing over 2.4 times. On 70 of the queries, the default window
+had a p99 of 6.9 s against 6.3 s with those links, and of 7.9 s against 10.5 s with equally shared ones.
+
 ## Batches
 
 The harness at 42M records showed 8 to 12 batches for most queries, but 15 and 24 for two heavy ones. With a window of 12, the one with 15 had 407 rounds in sequence, where

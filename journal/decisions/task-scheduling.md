@@ -60,10 +60,29 @@ crosses a step. So a gateway repeats a recent division that is nearly as fast. M
 | tolerance | new leases at 2, 8, 20 triples | mean wait, s |
 |---|---|---|
 | none | 44%, 100%, 100% | 2.32, 2.60, 2.74 |
-| 1.1 | 6%, 30%, 36% | 2.29, 2.60, 2.75 |
-| **1.2** | 3%, 17%, 21% | 2.34, 2.63, 2.90 |
+| **1.1** | 6%, 30%, 36% | 2.29, 2.60, 2.75 |
+| 1.2 | 3%, 17%, 21% | 2.34, 2.63, 2.90 |
 | 1.35 | 1%, 8%, 12% | 2.28, 2.72, 2.91 |
 | 1.5 | 1%, 8%, 10% | 2.30, 2.87, 2.95 |
+
+The first choice was 1.2. It raised the p99 of 20 triples to 1.52 times that of two in one test, against a limit of 1.5.
+A task's second home now sees it less often, so more of its shares are cold after a fault.
+
+## A slow link
+
+On separate machines with one worker's link at 100 Mbit/s, p99 at 1 query/s was 33 s. The slow triple kept a tenth of the bytes, and so stayed saturated, and a hedge waited
+for the other home's whole backlog, although it is older than that work. Leases now report their progress, and a triple whose lease has twice the others' duration left is excluded.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| What does a lease report? | The part of its planned bytes. In 200 leases of the harness at 42M records, the first worker sent 0.84 to 1.22 times the plan | Its bytes or its rate, which show a gateway the layout's size and the capacities |
+| Does progress alone start a hedge? | Only on a slow triple. Elsewhere it only prevents one | Whenever the other home would be earlier. Healthy triples then repeated over 1% of their work in one test |
+| When? | Only in the evaluation, and while no older lease runs | Always. A cold or a delayed lease would exclude a healthy triple, and a cold one would then never get warm |
+
+In virtual time, with one triple at a twentieth of its speed, the p99 fell from 6.6 to 5.4 s on 2 triples, from 5.1 to 3.8 s on 3, and from 4.0 to 2.6 s on 8
+(medians of 40 seeds). The worst seed on 2 triples rose from 11.2 to 12.0 s. Without a fault, the worst of 100 runs repeated 0.4% of its work, and 0.3% before. It has not run on separate machines.
+
+That test also found that a query with a single lease was never hedged, and waited for ever on a stalled triple that still sent heartbeats. A backlog now leaves each triple some tasks.
 
 ## The row exchange
 

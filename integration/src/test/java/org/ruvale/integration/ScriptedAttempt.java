@@ -141,7 +141,7 @@ final class ScriptedAttempt implements AutoCloseable {
           workers.stream()
               .flatMap(worker ->
                   events.get(worker).stream()
-                      .filter(x -> x.getId() == id && !x.hasFetched())
+                      .filter(x -> x.getId() == id && !x.hasFetched() && !x.hasProgress())
                       .limit(1))
               .toList();
       if (found.size() == workers.size()) {

@@ -1,9 +1,11 @@
 package org.ruvale.engine;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.QueryCircuit;
@@ -93,7 +95,15 @@ record LeaseAdmission(
   /** Frees all memory but {@code bytes} of shares. */
   void retainMemory(long bytes) {
     if (ticket != null) {
-      ticket.retainMemory(bytes);
+      ticket.endEvaluation(bytes);
+    }
+  }
+
+  /** On the leader, tells {@code listener} how much of {@code chunks} has been evaluated. */
+  void reportProgress(List<PlannedChunk> chunks, DoubleConsumer listener) {
+    if (ticket != null) {
+      ticket.reportProgress(
+          chunks.stream().mapToLong(x -> x.estimate().sentBytes()).sum(), listener);
     }
   }
 

@@ -101,6 +101,8 @@ final class LeaseSession {
             .map(all -> runner.runLane(party -> planner.openCapacities(party, selected, all)))
             .orElse(List.of());
     List<PlannedChunk> planned = runner.compute(() -> planner.planChunks(selected, capacities));
+    admission.reportProgress(
+        planned, share -> sendEvent(AggregatorEvent.newBuilder().setProgress(share)));
     LeaseResult evaluated =
         new EvaluationStage(leased, runner, admission.ticket()).evaluateChunks(planned);
     timer.endPhase("evaluate");

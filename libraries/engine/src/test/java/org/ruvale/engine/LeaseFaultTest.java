@@ -179,6 +179,29 @@ class LeaseFaultTest {
     }
   }
 
+  @Test
+  void onlyTheOldestLeaseOfATripleReportsItsProgress() {
+    String text =
+        """
+        index: {select: all, limit: 8}
+        variables: {total: {aggregate: sum, value: cost, window: {anchor: start_date, from: 0, to: 90}}}
+        measure: {type: mean, value: total, min: 0, max: 100000}
+        epsilon: 1
+        """;
+    try (SimulatedAttempt older = cluster.startAttempt(createRequest(text).setStartMillis(1));
+        SimulatedAttempt younger = cluster.startAttempt(createRequest(text))) {
+      Part olderLease = older.grantLease(FIRST, selectTasks(1, 0));
+      older.awaitFetch(olderLease);
+      younger.debitQuery();
+      younger.awaitOutcome(younger.grantLease(FIRST, selectTasks(1, 0)));
+      older.debitQuery();
+      older.awaitOutcome(olderLease);
+
+      assertThat(younger.listProgressShares()).isEmpty();
+      assertThat(older.listProgressShares()).doesNotHaveDuplicates().hasSizeBetween(8, 15);
+    }
+  }
+
   /** Shards divide the bytes, and add no rounds. */
   @Test
   void threeShardsSendAndWaitAboutAsMuchAsOne() {

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -24,6 +25,18 @@ public final class QuerySchedule {
 
   /** Garbage collections and busy hosts delay a healthy lease by less. */
   private static final double MIN_LATE_SECONDS = 0.3;
+
+  /** A hedge is older than most of its triple's work, and so takes at most this many durations. */
+  private static final double MAX_HEDGE_DURATION_RATIO = 2;
+
+  /** A triple is slow if a lease's progress leaves this many times the median lease's duration. */
+  private static final double SLOW_DURATION_RATIO = 2;
+
+  /**
+   * Backlogs differ by at most this many times a query's work, so one of two equal triples gets an
+   * eighth of the tasks.
+   */
+  private static final double MAX_BACKLOG_RATIO = 1.5;
 
   /** A slower triple would delay every lease with the rows that it forwards. */
   private static final double MIN_OWNER_RELATIVE_RATE = 1 / 8.0;
@@ -53,6 +66,7 @@ public final class QuerySchedule {
     final double grantedAtSeconds;
     final boolean isHedge;
     final List<Node> children = new ArrayList<>();
+    final LeaseProgress progress = new LeaseProgress();
     State state = State.FETCHING;
 
     Node(Lease lease, double grantedAtSeconds, boolean isHedge) {
@@ -105,11 +119,19 @@ public final class QuerySchedule {
     int firstIndex = nodes.size();
     synchronized (loads) {
       loads.advanceTime(nowSeconds);
+      // Only a query that needs all memory, or a warm-up, uses the slow triples.
+      Supplier<List<TripleGroup>> listFastGroups =
+          policy != Policy.EARLIEST_FINISH
+              ? listGroups
+              : () ->
+                  listGroups.get().stream()
+                      .map(x -> loads.getSlowTriples().filterGroup(x, nowSeconds))
+                      .toList();
       if (roots.isEmpty()) {
-        chooseDivision(TaskPlacement.createAllTasks(), listGroups.get())
+        chooseDivision(TaskPlacement.createAllTasks(), listFastGroups.get())
             .ifPresent(choice -> addLeases(choice, roots, false, nowSeconds));
       } else {
-        roots.forEach(root -> repeatTasks(root, listGroups, nowSeconds));
+        roots.forEach(root -> repeatTasks(root, listFastGroups, nowSeconds));
       }
     }
     return nodes.subList(firstIndex, nodes.size()).stream().map(node -> node.lease).toList();
@@ -130,6 +152,11 @@ public final class QuerySchedule {
         recordFinish(node, nowSeconds);
       }
     }
+  }
+
+  /** {@code share} is the part of its evaluation that {@code lease} has done, at its full speed. */
+  public void recordProgress(Lease lease, double share, double nowSeconds) {
+    nodes.get(lease.index()).progress.addReport(share, nowSeconds);
   }
 
   /** Starts the evaluation. A lease that is still fetching has lost to its hedge. */
@@ -222,8 +249,9 @@ public final class QuerySchedule {
   }
 
   /**
-   * Gives a late lease's tasks to their other homes, once it is later than those would need for
-   * them. So busy homes hedge nothing, and idle ones take over early.
+   * Gives a lease's tasks to their other homes, once it has more time left than those would need.
+   * It has as much left as it is late, or on a slow triple any time, unless its progress shows
+   * less.
    */
   private void hedgeIfLate(Node node, Supplier<List<TripleGroup>> listGroups, double nowSeconds) {
     int medianIndex = (roots.size() - 1) / 2;
@@ -235,26 +263,36 @@ public final class QuerySchedule {
     double taskRatio = (double) node.lease.tasks().cardinality() / median.taskCount();
     double expectedSeconds = median.durationSeconds() * Math.max(1, taskRatio);
     double lateSeconds = computeStageSeconds(node, nowSeconds) - expectedSeconds;
-    if (lateSeconds > Math.max(MIN_LATE_SECONDS, (LATE_DURATION_RATIO - 1) * expectedSeconds)) {
-      chooseDivision(node.lease.tasks(), removeTriple(listGroups.get(), node.lease.triple()))
-          .filter(choice -> estimateHedgeSeconds(choice, expectedSeconds) < lateSeconds)
-          .ifPresent(choice -> {
-            addLeases(choice, node.children, true, nowSeconds);
-          });
+    String triple = node.lease.triple();
+    if (node.progress.extrapolateSeconds().orElse(0)
+        > MIN_LATE_SECONDS + SLOW_DURATION_RATIO * expectedSeconds) {
+      loads.getSlowTriples().addTriple(triple, nowSeconds);
+    }
+    double remainingSeconds =
+        Math.min(
+            node.progress.estimateRemainingSeconds(nowSeconds),
+            loads.getSlowTriples().containsTriple(triple, nowSeconds)
+                ? Double.POSITIVE_INFINITY
+                : lateSeconds);
+    if (remainingSeconds
+        > Math.max(MIN_LATE_SECONDS, (LATE_DURATION_RATIO - 1) * expectedSeconds)) {
+      chooseDivision(node.lease.tasks(), removeTriple(listGroups.get(), triple))
+          .filter(choice -> estimateHedgeSeconds(choice, expectedSeconds) < remainingSeconds)
+          .ifPresent(choice -> addLeases(choice, node.children, true, nowSeconds));
     }
   }
 
   /**
-   * A price can understate a query's work severalfold. On a busy triple that error would cost other
-   * queries' time, so the work then counts as long as it took for the query's other leases.
+   * A price can understate a query's work severalfold, so the finished leases' duration counts too.
    */
   private double estimateHedgeSeconds(Choice choice, double expectedSeconds) {
     Set<String> triples = choice.division().tasksByTriple().keySet();
     double backlogSeconds =
         triples.stream().mapToDouble(loads::estimateBacklogSeconds).max().orElseThrow();
-    return Math.max(
-        choice.division().finishSeconds(),
-        backlogSeconds > 0 ? backlogSeconds + expectedSeconds / triples.size() : 0);
+    return Math.min(
+        MAX_HEDGE_DURATION_RATIO * expectedSeconds,
+        Math.max(
+            choice.division().finishSeconds(), backlogSeconds + expectedSeconds / triples.size()));
   }
 
   private static List<TripleGroup> removeTriple(List<TripleGroup> groups, String triple) {
@@ -280,10 +318,22 @@ public final class QuerySchedule {
     if (policy == Policy.ROUND_ROBIN) {
       return TaskDivision.dealTasks(tasks, group);
     }
-    TaskDivision fastest = TaskDivision.divideTasks(tasks, group, this::getSpeed);
-    return roots.isEmpty()
-        ? loads.getRecentDivisions().chooseDivision(group, fastest, this::getSpeed)
-        : fastest;
+    if (!roots.isEmpty()) {
+      return TaskDivision.divideTasks(tasks, group, this::getSpeed);
+    }
+    // Only another lease of the query shows that one is late, so no backlog may leave a triple out.
+    List<String> triples = group.usableTriples();
+    double maxBacklogSeconds =
+        triples.stream().mapToDouble(loads::estimateBacklogSeconds).min().orElseThrow()
+            + MAX_BACKLOG_RATIO
+                * taskCost
+                * tasks.cardinality()
+                / triples.stream().mapToDouble(loads::getRate).sum();
+    Function<String, TaskDivision.Speed> getSpeed =
+        triple -> getSpeed(triple).limitBacklog(maxBacklogSeconds);
+    return loads
+        .getRecentDivisions()
+        .chooseDivision(group, TaskDivision.divideTasks(tasks, group, getSpeed), getSpeed);
   }
 
   private double estimateBacklogSeconds(TripleGroup group) {

@@ -23,7 +23,7 @@ final class RecentDivisions {
    * A division is repeated if it takes at most this many times as long as a new one. See
    * journal/decisions/task-scheduling.md.
    */
-  private static final double MAX_DURATION_RATIO = 1.2;
+  private static final double MAX_DURATION_RATIO = 1.1;
 
   private static final int MAX_GROUP_COUNT = 64;
 

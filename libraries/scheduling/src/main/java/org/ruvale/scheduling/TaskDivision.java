@@ -19,6 +19,10 @@ import java.util.function.Function;
 record TaskDivision(Map<String, BitSet> tasksByTriple, double finishSeconds) {
   /** When a triple could start a task, and how long it needs for each. */
   record Speed(double backlogSeconds, double taskSeconds) {
+    Speed limitBacklog(double maxSeconds) {
+      return new Speed(Math.min(backlogSeconds, maxSeconds), taskSeconds);
+    }
+
     double computeFinishSeconds(int taskCount) {
       return backlogSeconds + taskCount * taskSeconds;
     }

@@ -32,6 +32,7 @@ public final class TripleLoads {
   private final ToDoubleFunction<String> getOtherCost;
   private final Map<String, Load> loads = new HashMap<>();
   private final RecentDivisions recentDivisions = new RecentDivisions();
+  private final SlowTriples slowTriples = new SlowTriples();
   private double updatedAtSeconds = Double.NaN;
   private double meanRate = INITIAL_RATE;
   private int turnCount;
@@ -59,6 +60,11 @@ public final class TripleLoads {
   /** The caller must hold this object's lock. */
   RecentDivisions getRecentDivisions() {
     return recentDivisions;
+  }
+
+  /** The caller must hold this object's lock. */
+  SlowTriples getSlowTriples() {
+    return slowTriples;
   }
 
   /** Returns a counter that breaks ties, so that equal triples take turns. */

@@ -58,6 +58,7 @@ final class ClusterSimulation extends Ticker {
     Lease lease;
     Triple triple;
     double grantedAt;
+    double totalWork;
     double remainingWork;
     boolean isFetched;
     boolean isEvaluated;
@@ -200,6 +201,7 @@ final class ClusterSimulation extends Ticker {
       run.grantedAt = now;
       run.remainingWork =
           query.work * lease.tasks().stream().mapToDouble(x -> sharesByTask[x]).sum();
+      run.totalWork = run.remainingWork;
       query.runs.put(lease.index(), run);
       leasedTaskSets.add(lease.tasks());
     }
@@ -230,6 +232,11 @@ final class ClusterSimulation extends Ticker {
       }
     } else if (!run.isEvaluated && query.debitedAt < now) {
       double work = Math.min(run.remainingWork, run.triple.availableWork);
+      if (run.triple.availableWork == run.triple.speed * STEP_SECONDS / triples.size()
+          && run.totalWork > 0) {
+        query.schedule.recordProgress(
+            run.lease, Math.floor(16 * (1 - run.remainingWork / run.totalWork)) / 16, now);
+      }
       run.triple.availableWork -= work;
       run.remainingWork -= work;
       spentWork += work;

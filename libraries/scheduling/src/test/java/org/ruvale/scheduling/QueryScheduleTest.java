@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.ruvale.scheduling.QuerySchedule.Policy;
 
@@ -65,6 +66,31 @@ class QueryScheduleTest {
 
     assertThat(grantLeases(1.55)).isEmpty();
     assertThat(grantLeases(3)).isNotEmpty();
+  }
+
+  @Test
+  void leaseThatIsNearlyFinishedIsNotHedgedUntilItStalls() {
+    schedule.recordProgress(late, 0.1, 0.2);
+    schedule.recordProgress(late, 0.9, 1.8);
+
+    assertThat(grantLeases(1.9)).isEmpty();
+    assertThat(grantLeases(2.6)).isNotEmpty();
+  }
+
+  @Test
+  void slowProgressIsHedgedAtOnceAndExcludesItsTripleForATime() {
+    var _ = new QuerySchedule(loads, 30, Policy.EARLIEST_FINISH).grantLeases(this::listGroups, 1);
+    schedule.recordProgress(late, 0.1, 0.4);
+    schedule.recordProgress(late, 0.2, 0.9);
+    assertDividesTasks(grantLeases(1), late);
+
+    Function<Double, List<Lease>> startQuery =
+        seconds ->
+            new QuerySchedule(loads, 100, Policy.EARLIEST_FINISH)
+                .grantLeases(this::listGroups, seconds);
+    assertThat(startQuery.apply(10.0))
+        .noneMatch(x -> x.triple().equals(late.triple()) || x.rowOwners().contains(late.triple()));
+    assertThat(startQuery.apply(12.0)).anyMatch(x -> x.triple().equals(late.triple()));
   }
 
   @Test

@@ -15,10 +15,16 @@ public final class BatchPermit implements AutoCloseable {
   private final PrioritySemaphore.Permit window;
   private final Semaphore turns;
   private final BooleanSupplier needsTurn;
+  private final ProgressMeter progress;
   private boolean hasTurn;
   private boolean isClosed;
 
-  BatchPermit(PrioritySemaphore.Permit window, Semaphore turns, BooleanSupplier needsTurn) {
+  BatchPermit(
+      PrioritySemaphore.Permit window,
+      Semaphore turns,
+      BooleanSupplier needsTurn,
+      ProgressMeter progress) {
+    this.progress = progress;
     this.window = window;
     this.turns = turns;
     this.needsTurn = needsTurn;
@@ -36,6 +42,7 @@ public final class BatchPermit implements AutoCloseable {
           awaitTurn();
         }
         link.send(peer, bytes);
+        progress.addBytes(bytes.byteSize());
       }
 
       @Override

@@ -54,9 +54,10 @@ final class BatchWindow {
   }
 
   /** Queues a batch at once. The result waits until it may start, or until {@code links} fail. */
-  Supplier<BatchPermit> requestBatch(long priority, long weight, SessionLinks links) {
+  Supplier<BatchPermit> requestBatch(
+      long priority, long weight, ProgressMeter progress, SessionLinks links) {
     PrioritySemaphore.Permit permit = window.request(priority, weight).closeWith(links);
-    return () -> new BatchPermit(permit.awaitGrant(links), turns, () -> false);
+    return () -> new BatchPermit(permit.awaitGrant(links), turns, () -> false, progress);
   }
 
   /**
@@ -82,7 +83,7 @@ final class BatchWindow {
               .awaitGrant(links)
               .attachPermit(permit);
     }
-    return new BatchPermit(permit, turns, hasOtherQuery);
+    return new BatchPermit(permit, turns, hasOtherQuery, ProgressMeter.NONE);
   }
 
   /** Returns the part of a window that a batch takes on one of {@code tripleCount} triples. */

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 import org.ruvale.transport.LinkDelays;
 import org.ruvale.transport.SessionFailure;
@@ -77,8 +78,10 @@ public final class Scheduler {
     private final List<PrioritySemaphore.Permit> memoryPermits = new CopyOnWriteArrayList<>();
     private final AtomicLong queuedBytes = new AtomicLong();
 
-    /** Whether the lease is admitted, and has had no deferred batch. */
+    /** Whether the lease is admitted, has batches left, and has had no deferred one. */
     private volatile boolean isForeground;
+
+    private volatile ProgressMeter progress = ProgressMeter.NONE;
 
     private Ticket(Request request) {
       this.request = request;
@@ -94,7 +97,8 @@ public final class Scheduler {
       long weight = window.computeWeight(sentBytes, tripleCount, request.minHeapBytes());
       long longBytes = Math.max(MIN_LONG_BYTES, LONG_BYTES_PER_SLOT * request.slotCount());
       if (!request.isBackground() && queuedBytes.addAndGet(sentBytes) <= longBytes) {
-        return window.requestBatch(getPriority(), weight, links);
+        isForeground = true;
+        return window.requestBatch(getPriority(), weight, progress, links);
       }
       return () -> {
         isForeground = false;
@@ -107,6 +111,22 @@ public final class Scheduler {
       };
     }
 
+    /**
+     * Tells {@code listener} the progress of the next batches, which send about {@code totalBytes}.
+     * It is told only while no older lease runs, so that the progress shows the triple's speed.
+     */
+    public void reportProgress(long totalBytes, DoubleConsumer listener) {
+      progress =
+          new ProgressMeter(
+              totalBytes,
+              share -> {
+                if (tickets.stream()
+                    .noneMatch(x -> x.isForeground && x.getPriority() < getPriority())) {
+                  listener.accept(share);
+                }
+              });
+    }
+
     /** Frees the memory of the shares that other queries have cached while this lease waited. */
     public void reduceMemory(long missingBytes) {
       long weight = getMemoryWeight(missingBytes, request.minHeapBytes());
@@ -114,7 +134,9 @@ public final class Scheduler {
     }
 
     /** Frees all of an evaluated lease's memory but the {@code bytes} of shares that it retains. */
-    public void retainMemory(long bytes) {
+    public void endEvaluation(long bytes) {
+      isForeground = false;
+      progress = ProgressMeter.NONE;
       long weight = scaleBytes(bytes, request.minHeapBytes());
       memoryPermits.forEach(permit -> permit.reduceWeight(weight));
     }

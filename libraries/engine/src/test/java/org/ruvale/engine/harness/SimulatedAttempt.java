@@ -12,8 +12,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -45,6 +47,7 @@ public final class SimulatedAttempt implements AutoCloseable {
   private final Map<EventKey, CompletableFuture<AggregatorEvent>> events =
       new ConcurrentHashMap<>();
   private final CompletableFuture<Boolean> end = new CompletableFuture<>();
+  private final Queue<Double> progressShares = new ConcurrentLinkedQueue<>();
   private boolean isDebitAnnounced;
 
   SimulatedAttempt(SimulatedCluster cluster, AggregatorEvaluateRequest request) {
@@ -134,6 +137,10 @@ public final class SimulatedAttempt implements AutoCloseable {
     return output;
   }
 
+  public List<Double> listProgressShares() {
+    return List.copyOf(progressShares);
+  }
+
   /** Ends the calls as a gateway's crash does. */
   public void cancel() {
     end.complete(false);
@@ -175,6 +182,10 @@ public final class SimulatedAttempt implements AutoCloseable {
 
               @Override
               public void sendEvent(long id, AggregatorEvent.Builder event) {
+                if (event.hasProgress()) {
+                  progressShares.add(event.getProgress());
+                  return;
+                }
                 getEvent(id, worker, event.hasFetched()).complete(event.build());
                 getEvent(id, worker, true).complete(event.build());
               }

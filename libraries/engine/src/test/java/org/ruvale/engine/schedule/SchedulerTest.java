@@ -99,9 +99,9 @@ class SchedulerTest {
     for (int index = 0; index < 4; index++) {
       assertThat(requestMemory(scheduler, 2, 1000)).succeedsWithin(TIMEOUT);
     }
-    assertPending(requestMemory(scheduler, 2, 1000));
     first.close();
     assertThat(second).succeedsWithin(TIMEOUT);
+    assertPending(requestMemory(scheduler, 2, 1000));
   }
 
   @Test

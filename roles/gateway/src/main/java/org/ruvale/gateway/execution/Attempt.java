@@ -205,6 +205,8 @@ final class Attempt {
           isOfRelease);
     } else if (release != null && isOfRelease) {
       return release.addShares(event.worker(), message.getOutput());
+    } else if (grant != null && message.hasProgress()) {
+      schedule.recordProgress(grant.lease(), message.getProgress(), getSeconds());
     } else if (grant != null) {
       Set<NodeDescriptor> workers =
           message.hasFetched() ? grant.fetchedWorkers() : grant.evaluatedWorkers();
