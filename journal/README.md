@@ -67,6 +67,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Compaction](decisions/compaction.md)
 - [Fault checks without a second evaluation](decisions/fault-checks.md)
 - [A query's rounds](decisions/query-rounds.md)
+- [Cheaper record circuits](decisions/record-circuits.md)
 - [Episodes and references to the index record](decisions/episodes.md)
 - [Sums in many groups](decisions/grouped-sums.md)
 - [Histograms on shares](decisions/histograms.md)

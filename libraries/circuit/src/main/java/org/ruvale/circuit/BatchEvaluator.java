@@ -73,7 +73,11 @@ final class BatchEvaluator {
 
   /** Returns a result without units. {@code goals} has one element for each job. */
   QueryCircuit.BatchResult evaluateJobs(List<ChunkJob> jobs, List<CircuitGoal> goals) {
-    List<ChunkJob> compacted = compactRecords(jobs);
+    List<ChunkJob> compacted =
+        compactRecords(
+            jobs.stream()
+                .map(job -> job.withChunk(records.removeUnreadPlanes(job.chunk())))
+                .toList());
     for (int index = 0; index < jobs.size(); index++) {
       goalsByChunk.put(compacted.get(index).chunk(), goals.get(index));
     }

@@ -107,6 +107,28 @@ public record Chunk(
         usedLanes);
   }
 
+  /**
+   * Returns a chunk of the same shape with fewer planes.
+   *
+   * @param planeCounts by column index, the number of least significant planes that remain
+   * @param matrixKeys the keys of {@code derived} that keep their planes
+   */
+  public Chunk keepPlanes(Map<Integer, Integer> planeCounts, Set<String> matrixKeys) {
+    return new Chunk(
+        slotCount,
+        wordCount,
+        present,
+        hasEmptySlots,
+        live,
+        Map.copyOf(
+            Maps.transformEntries(
+                columns, (index, planes) -> planes.subList(0, planeCounts.getOrDefault(index, 0)))),
+        Map.copyOf(
+            Maps.transformEntries(
+                derived, (key, planes) -> matrixKeys.contains(key) ? planes : List.of())),
+        usedLanes);
+  }
+
   Chunk removeDerived(Collection<String> keys) {
     return new Chunk(
         slotCount,

@@ -28,6 +28,10 @@ public record ChunkJob(Chunk chunk, Route route, @Nullable Capacity capacity, lo
   }
 
   ChunkJob withTable(PlaneTable compacted) {
-    return new ChunkJob(chunk.withTable(compacted), route, capacity, groupSeed);
+    return withChunk(chunk.withTable(compacted));
+  }
+
+  ChunkJob withChunk(Chunk newChunk) {
+    return new ChunkJob(newChunk, route, capacity, groupSeed);
   }
 }

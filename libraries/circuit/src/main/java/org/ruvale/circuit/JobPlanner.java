@@ -69,7 +69,9 @@ public final class JobPlanner {
     BitSet usedPlanes = records.getUsedPlanes(shape);
     return new RoutePlanner(
         chunk.wordCount(),
-        chunk.toTable().fields().stream().mapToLong(field -> field.rowCount()).sum(),
+        records.removeUnreadPlanes(chunk).toTable().fields().stream()
+            .mapToLong(field -> field.rowCount())
+            .sum(),
         records.getSentBitsPerPerson(shape),
         records.getRoundCount(shape),
         (long) records.countUnits(shape.slotCount()) * usedPlanes.cardinality(),

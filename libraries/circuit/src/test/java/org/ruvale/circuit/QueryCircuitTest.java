@@ -178,7 +178,7 @@ class QueryCircuitTest {
   }
 
   /** Evaluates the buckets in three batches, one for each dealer. */
-  private static long[] computeTotals(
+  static long[] computeTotals(
       InMemoryNetwork network, Plan plan, List<TestBucket> buckets, boolean usesMatrices) {
     long[] totals = new long[new QueryCircuit(plan, 0).getPartialLength() - SumChecksum.WORD_COUNT];
     network

@@ -103,7 +103,7 @@ public final class ExpressionCompiler {
     }
     long offset = Math.min(a.offset(), b.offset());
     int width = getBitLength(left.getRange().union(right.getRange()).max() - offset);
-    return goal.lessThan(a.rebase(offset, width, goal), b.rebase(offset, width, goal));
+    return a.rebase(offset, width, goal).lessThan(b.rebase(offset, width, goal));
   }
 
   private Bit compileEqual(Expression left, Expression right) {

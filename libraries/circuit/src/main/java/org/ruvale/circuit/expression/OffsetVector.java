@@ -49,7 +49,7 @@ record OffsetVector(long offset, BitVector bits) {
       return Bit.ZERO;
     }
     return goal == CircuitGoal.FEW_ROUNDS
-        ? bits.lessThanInFewRounds(BitVector.constant(bound - offset))
+        ? bits.lessThan(BitVector.constant(bound - offset))
         : ConstantComparisons.lessThan(bits, BitVector.constant(bound - offset));
   }
 }

@@ -18,6 +18,7 @@ import org.ruvale.mpc.circuit.BitVector;
 import org.ruvale.mpc.circuit.RowTerms;
 import org.ruvale.mpc.circuit.Rows;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.Expressions;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.expression.Operator;
 import org.ruvale.query.plan.Plan;
@@ -90,12 +91,12 @@ final class BucketBuilder {
 
   private List<Selection> selectByMatrix(
       Bit candidates, Expression orderKey, boolean selectsLast, int count) {
-    Bit matrix = getMatrix(requireNonNull(program.orders.get(orderKey)));
+    Bit matrix = getMatrix(requireNonNull(program.findOrder(orderKey)));
     return OrderMatrix.selectCandidates(slotCount, matrix, candidates, selectsLast, count);
   }
 
   private boolean hasOrderMatrix(Expression orderKey) {
-    Derivation order = program.orders.get(orderKey);
+    Derivation order = program.findOrder(orderKey);
     return order != null && derivedKeys.contains(order.getKey());
   }
 
@@ -231,15 +232,22 @@ final class BucketBuilder {
       if (excludesIndex && slotCount == 1) {
         return Bit.ZERO;
       }
-      Bit passes = pairs.compileCondition(split.rest()).and(wires.present);
+      // Equal gates merge, so what other filters have too comes first.
+      Bit passes = pairs.compileCondition(split.common()).and(wires.present);
       Derivation window = split.window();
-      if (window != null && derivedKeys.contains(window.getKey())) {
-        return passes.and(selectWindow(window, excludesIndex));
+      if (slotCount == 1 && split.windowAtIndex().isConstant()) {
+        passes = passes.and(pairs.compileCondition(split.windowAtIndex()));
+      } else if (window != null && derivedKeys.contains(window.getKey())) {
+        passes = passes.and(selectWindow(window, excludesIndex));
+      } else {
+        if (excludesIndex && !split.windowAtIndex().equals(Expressions.FALSE)) {
+          passes = passes.and(requireNonNull(index).oneHot().not());
+        }
+        if (window != null) {
+          passes = passes.and(pairs.compileCondition(window.getExpression()));
+        }
       }
-      if (excludesIndex) {
-        passes = passes.and(requireNonNull(index).oneHot().not());
-      }
-      return window == null ? passes : passes.and(pairs.compileCondition(window.getExpression()));
+      return passes.and(pairs.compileCondition(split.own()));
     }
 
     /** Returns the index record's row of the window's matrix. */

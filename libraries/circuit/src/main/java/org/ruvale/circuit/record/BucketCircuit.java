@@ -1,5 +1,6 @@
 package org.ruvale.circuit.record;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +32,8 @@ record BucketCircuit(
   static BucketCircuit compileSingleUnit(
       int partyIndex, ChunkWires wires, List<Bit> unit, @Nullable BitSet knownPlanes) {
     BitSet usedPlanes = knownPlanes == null ? findUsedPlanes(unit) : knownPlanes;
-    return new BucketCircuit(
-        wires.listInputs(),
-        usedPlanes,
-        new SharedCircuit(partyIndex, wires.listWires(), selectPlanes(unit, usedPlanes)),
-        null);
+    ChunkWires.ChunkCircuit compiled = wires.compile(partyIndex, selectPlanes(unit, usedPlanes));
+    return new BucketCircuit(compiled.inputs(), usedPlanes, compiled.circuit(), null);
   }
 
   /**
@@ -51,10 +49,13 @@ record BucketCircuit(
       List<Selection> selections,
       List<Bit> unit) {
     BitSet usedPlanes = findUsedPlanes(unit);
+    List<Bit> outputs = new ArrayList<>(unit);
+    selections.forEach(selection -> outputs.addAll(selection.listWires()));
+    ChunkInputs inputs = wires.findInputs(outputs);
     var units =
         new RepeatedCircuit(
             partyIndex,
-            wires.listWires(),
+            inputs.wires(),
             parameter.listWires(),
             selections.stream().map(Selection::listWires).toList(),
             selectPlanes(unit, usedPlanes));
@@ -65,7 +66,7 @@ record BucketCircuit(
         new SharedCircuit(
             partyIndex, selectPlanes(planes, usedPlanes), usedPlanes.get(0) ? flags : List.of());
     return new BucketCircuit(
-        wires.listInputs(), usedPlanes, units.getPrologue(), new Repetition(units, firstUnitFlags));
+        inputs, usedPlanes, units.getPrologue(), new Repetition(units, firstUnitFlags));
   }
 
   long getSentBitsPerPerson() {

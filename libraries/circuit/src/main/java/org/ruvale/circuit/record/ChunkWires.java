@@ -2,16 +2,19 @@ package org.ruvale.circuit.record;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
+import com.google.common.collect.Maps;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.Chunk;
 import org.ruvale.circuit.expression.ExpressionCompiler;
 import org.ruvale.mpc.circuit.Bit;
@@ -27,8 +30,20 @@ import org.ruvale.query.plan.Plan;
 
 /** The input wires of a circuit over chunks of one slot count, each created at its first use. */
 final class ChunkWires {
-  /** Where a chunk has the planes of the wires. */
-  record ChunkInputs(List<Function<Chunk, SharedPlane>> sources, SortedSet<Integer> columnIndexes) {
+  /**
+   * The wires that some outputs depend on, and where a chunk has their planes.
+   *
+   * @param planeCounts by column index, the number of least significant planes that cover them
+   */
+  record ChunkInputs(
+      List<Bit> wires,
+      List<Function<Chunk, SharedPlane>> sources,
+      NavigableMap<Integer, Integer> planeCounts,
+      Set<String> matrixKeys) {
+    SortedSet<Integer> listColumns() {
+      return planeCounts.navigableKeySet();
+    }
+
     List<SharedPlane> packPlanes(Chunk chunk, LanePacking lanes) {
       return lanes.packPlanes(sources.stream().map(source -> source.apply(chunk)).toList());
     }
@@ -47,13 +62,20 @@ final class ChunkWires {
   final Bit live;
 
   private final Plan plan;
-  private final List<Bit> inputs = new ArrayList<>();
-  private final List<Function<Chunk, SharedPlane>> sources = new ArrayList<>();
+  private final @Nullable ChunkInputs knownInputs;
+  private final Map<Bit, Function<Chunk, SharedPlane>> sourcesByWire = new LinkedHashMap<>();
   private final Map<Integer, BitVector> columns = new TreeMap<>();
   private final Map<Integer, EpisodeCircuit> episodes = new HashMap<>();
   private final Map<String, Bit> matrices = new HashMap<>();
 
-  private ChunkWires(Plan plan, int slotCount, Bit present, Bit live, CircuitGoal goal) {
+  private ChunkWires(
+      Plan plan,
+      int slotCount,
+      Bit present,
+      Bit live,
+      CircuitGoal goal,
+      @Nullable ChunkInputs knownInputs) {
+    this.knownInputs = knownInputs;
     this.goal = goal;
     this.plan = plan;
     this.slotCount = slotCount;
@@ -64,17 +86,29 @@ final class ChunkWires {
   /** Returns the wires of a chunk of the layout, whose slots and live persons are public. */
   static ChunkWires createUnselected(Plan plan, int slotCount) {
     return new ChunkWires(
-        plan, slotCount, Bit.publicInput(slotCount), Bit.publicInput(1), CircuitGoal.FEW_GATES);
+        plan,
+        slotCount,
+        Bit.publicInput(slotCount),
+        Bit.publicInput(1),
+        CircuitGoal.FEW_GATES,
+        null);
   }
 
-  /** Returns the wires of a chunk after the plan's selection, and perhaps after a compaction. */
-  static ChunkWires createSelected(Plan plan, Chunk.Shape shape, CircuitGoal goal) {
+  /**
+   * Returns the wires of a chunk after the plan's selection, and perhaps after a compaction.
+   *
+   * @param knownInputs those of an equivalent circuit, or null. No output depends on the other
+   *     planes, so their wires are zeros.
+   */
+  static ChunkWires createSelected(
+      Plan plan, Chunk.Shape shape, CircuitGoal goal, @Nullable ChunkInputs knownInputs) {
     int slotCount = shape.slotCount();
     if (plan.selection() == null) {
-      return new ChunkWires(plan, slotCount, Bit.publicInput(slotCount), Bit.publicInput(1), goal);
+      return new ChunkWires(
+          plan, slotCount, Bit.publicInput(slotCount), Bit.publicInput(1), goal, knownInputs);
     }
     Bit present = shape.hasEmptySlots() ? Bit.input(slotCount) : Bit.publicInput(slotCount);
-    return new ChunkWires(plan, slotCount, present, Bit.input(), goal);
+    return new ChunkWires(plan, slotCount, present, Bit.input(), goal, knownInputs);
   }
 
   /** Returns a compiler for expressions over record columns. */
@@ -93,6 +127,9 @@ final class ChunkWires {
   }
 
   Bit getMatrix(String key, int rowCount) {
+    if (knownInputs != null && !knownInputs.matrixKeys().contains(key)) {
+      return Bit.ZERO;
+    }
     return matrices.computeIfAbsent(
         key,
         _ ->
@@ -101,18 +138,28 @@ final class ChunkWires {
   }
 
   ChunkCircuit compile(int partyIndex, List<Bit> outputs) {
-    return new ChunkCircuit(new SharedCircuit(partyIndex, inputs, outputs), listInputs());
+    ChunkInputs inputs = findInputs(outputs);
+    return new ChunkCircuit(new SharedCircuit(partyIndex, inputs.wires(), outputs), inputs);
   }
 
-  /** Returns the wires that have been used so far. */
-  List<Bit> listWires() {
-    return List.copyOf(inputs);
-  }
-
-  /** Returns the sources of {@link #listWires}. */
-  ChunkInputs listInputs() {
+  ChunkInputs findInputs(List<Bit> outputs) {
+    Set<Bit> reachable = Bit.findReachableWires(outputs);
+    reachable.add(live);
+    NavigableMap<Integer, Integer> planeCounts = new TreeMap<>();
+    columns.forEach((index, column) -> {
+      int planeCount =
+          column.map(bit -> reachable.contains(bit) ? bit : Bit.ZERO).trim().getWidth();
+      if (planeCount > 0) {
+        planeCounts.put(index, planeCount);
+      }
+    });
+    Map<Bit, Function<Chunk, SharedPlane>> sources =
+        Maps.filterKeys(sourcesByWire, reachable::contains);
     return new ChunkInputs(
-        List.copyOf(sources), Collections.unmodifiableSortedSet(new TreeSet<>(columns.keySet())));
+        List.copyOf(sources.keySet()),
+        List.copyOf(sources.values()),
+        Collections.unmodifiableNavigableMap(planeCounts),
+        Set.copyOf(Maps.filterValues(matrices, reachable::contains).keySet()));
   }
 
   private BitVector getRecordInput(Input input) {
@@ -130,12 +177,16 @@ final class ChunkWires {
   }
 
   private BitVector getColumn(int index) {
+    int width = plan.columns().get(index).getWidth();
+    int planeCount = knownInputs == null ? width : knownInputs.planeCounts().getOrDefault(index, 0);
     return columns.computeIfAbsent(
         index,
         _ ->
             BitVector.generate(
-                plan.columns().get(index).getWidth(),
-                bit -> addInput(Bit.input(slotCount), chunk -> getPlanes(chunk, index).get(bit))));
+                    planeCount,
+                    bit ->
+                        addInput(Bit.input(slotCount), chunk -> getPlanes(chunk, index).get(bit)))
+                .resize(width));
   }
 
   private static List<SharedPlane> getPlanes(Chunk chunk, int index) {
@@ -143,8 +194,7 @@ final class ChunkWires {
   }
 
   private Bit addInput(Bit input, Function<Chunk, SharedPlane> source) {
-    inputs.add(input);
-    sources.add(source);
+    sourcesByWire.put(input, source);
     return input;
   }
 }

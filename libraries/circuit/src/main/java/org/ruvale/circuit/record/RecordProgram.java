@@ -3,12 +3,15 @@ package org.ruvale.circuit.record;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -27,18 +30,22 @@ import org.ruvale.query.plan.Plan;
 /** Turns chunks of records into the planes of their units. It is thread-safe. */
 public final class RecordProgram {
   /**
-   * A variable's filter, split into the conjuncts that relate a record to the index record (its
-   * window) and the rest.
+   * The conjuncts of a variable's filter.
+   *
+   * @param common those that another filter has too
+   * @param window those that relate a record to the index record
+   * @param windowAtIndex the window's condition on the index record itself
    */
-  record SplitFilter(Expression rest, @Nullable Derivation window) {}
+  record SplitFilter(
+      Expression own, Expression common, @Nullable Derivation window, Expression windowAtIndex) {}
 
   private record Variant(Chunk.Shape shape, CircuitGoal goal) {}
 
   final Plan plan;
   final UnitFields fields;
   final Map<Expression, SplitFilter> splitFilters = new HashMap<>();
-  final Map<Expression, Derivation> orders = new HashMap<>();
 
+  private final Map<Expression, Derivation> orders = new HashMap<>();
   private final int partyIndex;
   private final Map<String, Derivation> derivations = new LinkedHashMap<>();
   private final Map<Variant, BucketCircuit> circuits = new ConcurrentHashMap<>();
@@ -50,9 +57,14 @@ public final class RecordProgram {
     if (plan.index() != null) {
       addOrder(plan.index().orderKey());
     }
+    Multiset<Expression> conjuncts = HashMultiset.create();
+    plan.variables().stream()
+        .map(Plan.Variable::filter)
+        .distinct()
+        .forEach(filter -> conjuncts.addAll(Expressions.splitOperands(Operator.AND, filter)));
     for (Plan.Variable variable : plan.variables()) {
       addOrder(variable.orderKey());
-      splitFilters.computeIfAbsent(variable.filter(), this::splitFilter);
+      splitFilters.computeIfAbsent(variable.filter(), filter -> splitFilter(filter, conjuncts));
     }
   }
 
@@ -61,7 +73,13 @@ public final class RecordProgram {
   }
 
   public SortedSet<Integer> listRequiredColumns(Chunk.Shape shape) {
-    return getCircuit(shape).inputs().columnIndexes();
+    return getCircuit(shape).inputs().listColumns();
+  }
+
+  /** Returns {@code chunk} without the planes that no unit depends on, and with the same shape. */
+  public Chunk removeUnreadPlanes(Chunk chunk) {
+    ChunkWires.ChunkInputs inputs = getCircuit(chunk.getShape()).inputs();
+    return chunk.keepPlanes(inputs.planeCounts(), inputs.matrixKeys());
   }
 
   /** Like the rounds, it is for {@link CircuitGoal#FEW_GATES}. */
@@ -124,28 +142,53 @@ public final class RecordProgram {
         goal == CircuitGoal.FEW_GATES || countUnits(shape.slotCount()) == 1,
         "goal %s needs one unit for each person",
         goal);
-    BitSet knownPlanes = goal == CircuitGoal.FEW_GATES ? null : getCircuit(shape).usedPlanes();
+    BucketCircuit known = goal == CircuitGoal.FEW_GATES ? null : getCircuit(shape);
     return circuits.computeIfAbsent(
         new Variant(shape, goal),
         _ ->
             new BucketBuilder(
-                    this, ChunkWires.createSelected(plan, shape, goal), shape.derivedKeys())
-                .compileCircuit(partyIndex, knownPlanes));
+                    this,
+                    ChunkWires.createSelected(
+                        plan, shape, goal, known == null ? null : known.inputs()),
+                    shape.derivedKeys())
+                .compileCircuit(partyIndex, known == null ? null : known.usedPlanes()));
+  }
+
+  /** Returns the matrix that orders the records by {@code key}, or null if the plan has none. */
+  @Nullable Derivation findOrder(Expression key) {
+    return orders.get(widenKey(key));
+  }
+
+  /** A narrowed key orders the candidates like the whole one, whose matrix all periods share. */
+  private static Expression widenKey(Expression key) {
+    return key.getOperator() == Operator.WRAP ? key.getOperand(0) : key;
   }
 
   private void addOrder(Expression orderKey) {
     if (!orderKey.isConstant()) {
-      orders.computeIfAbsent(orderKey, _ -> register(Derivation.createOrder(plan, orderKey)));
+      orders.computeIfAbsent(
+          widenKey(orderKey), key -> register(Derivation.createOrder(plan, key)));
     }
   }
 
-  private SplitFilter splitFilter(Expression filter) {
+  /** {@code allConjuncts} has the conjuncts of each distinct filter of the plan. */
+  private SplitFilter splitFilter(Expression filter, Multiset<Expression> allConjuncts) {
     List<Expression> conjuncts = new ArrayList<>(Expressions.splitOperands(Operator.AND, filter));
     List<Expression> window = conjuncts.stream().filter(this::isPairPredicate).toList();
     conjuncts.removeAll(window);
+    List<Expression> common = conjuncts.stream().filter(x -> allConjuncts.count(x) > 1).toList();
+    conjuncts.removeAll(common);
     return new SplitFilter(
         Expressions.andAll(conjuncts),
-        window.isEmpty() ? null : register(Derivation.createWindow(plan, window)));
+        Expressions.andAll(common),
+        window.isEmpty() ? null : register(Derivation.createWindow(plan, window)),
+        Expressions.replace(
+            Expressions.andAll(window),
+            node ->
+                node.getOperator() == Operator.INPUT
+                        && node.getInput() instanceof Input.IndexValue(int index)
+                    ? Optional.of(requireNonNull(plan.index()).values().get(index))
+                    : Optional.empty()));
   }
 
   private Derivation register(Derivation derivation) {

@@ -1,6 +1,7 @@
 package org.ruvale.circuit.record;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
@@ -12,8 +13,14 @@ import org.ruvale.mpc.circuit.Rows;
  *
  * @param oneHot set in the selected slot
  * @param exists whether a record is selected
+ * @param knownBits for some record wires, the selected record's bit, which is ready before {@code
+ *     oneHot}
  */
-record Selection(int slotCount, Bit oneHot, Bit exists) {
+record Selection(int slotCount, Bit oneHot, Bit exists, Map<Bit, Bit> knownBits) {
+  Selection(int slotCount, Bit oneHot, Bit exists) {
+    this(slotCount, oneHot, exists, Map.of());
+  }
+
   /**
    * Returns the {@code count} candidates with the smallest keys, in order. A tie goes to the lower
    * slot. One network finds them all, so the rounds hardly grow with {@code count}.
@@ -42,11 +49,14 @@ record Selection(int slotCount, Bit oneHot, Bit exists) {
 
   /**
    * Returns the selected record's value, for one communicated bit for each bit of the value.
-   * Without a selected record it is zero or some slot's value.
+   * Without a selected record it is arbitrary.
    */
   BitVector selectValue(BitVector value) {
     RowTerms reduction = Rows.createReduction(slotCount);
-    return value.map(bit -> bit.getRowCount() == 1 ? bit : oneHot.sumProducts(bit, reduction));
+    return value.map(bit ->
+        bit.getRowCount() == 1
+            ? bit
+            : knownBits.getOrDefault(bit, oneHot.sumProducts(bit, reduction)));
   }
 
   /** Returns the selected record's value, and zero without a selected record. */

@@ -33,7 +33,7 @@ public final class SelectionProgram {
   }
 
   public SortedSet<Integer> listRequiredColumns(int slotCount) {
-    return getCircuit(slotCount).inputs().columnIndexes();
+    return getCircuit(slotCount).inputs().listColumns();
   }
 
   /** Includes one bit for the count. */

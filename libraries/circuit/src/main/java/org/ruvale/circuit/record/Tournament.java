@@ -1,7 +1,9 @@
 package org.ruvale.circuit.record;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.Bit;
@@ -16,43 +18,38 @@ import org.ruvale.mpc.circuit.Rows;
  * the highest.
  */
 final class Tournament {
-  /** The upper levels hold few records, so they spend gates to save rounds. */
-  private static final int LEVELS_WITH_FEWEST_GATES = 2;
+  private static final int MAX_RADIX = 16;
 
-  /**
-   * With {@link CircuitGoal#FEW_ROUNDS}, the largest radix of each level. Each level then has at
-   * most half as many comparisons as there are slots.
-   */
-  private static final List<Integer> RADIXES = List.of(2, 2, 4, 8, 16);
+  /** The cheapest levels for some rows: their cost in operations on a key, and the first radix. */
+  private record Schedule(double cost, int radix) {}
 
   private final int slotCount;
   private final List<Level> levels = new ArrayList<>();
   private final Bit exists;
+  private final BitVector keys;
   private final BitVector winningKey;
 
   Tournament(
       int slotCount, Bit candidates, BitVector keys, boolean findsLargest, CircuitGoal goal) {
     Bit isCandidate = candidates;
     BitVector key = keys;
-    for (int rowCount = slotCount; rowCount > 1; rowCount = levels.getLast().groupCount) {
-      int radix =
-          goal == CircuitGoal.FEW_GATES
-              ? 2
-              : RADIXES.get(Math.min(levels.size(), RADIXES.size() - 1));
-      CircuitGoal levelGoal =
-          levels.size() < LEVELS_WITH_FEWEST_GATES ? goal : CircuitGoal.FEW_ROUNDS;
-      Level level =
-          new Level(rowCount, Math.min(radix, rowCount), isCandidate, key, findsLargest, levelGoal);
+    // A level takes about seven rounds. It may be replaced by this many more comparisons.
+    double levelCost = slotCount * (goal == CircuitGoal.FEW_GATES ? 0.05 : 0.4);
+    Map<Integer, Schedule> schedules = new HashMap<>(Map.of(1, new Schedule(0, 1)));
+    for (int rowCount = slotCount; rowCount > 1; rowCount = levels.getLast().winnerCount) {
+      int radix = findSchedule(rowCount, levelCost, schedules).radix();
+      Level level = new Level(rowCount, radix, isCandidate, key, findsLargest);
       levels.add(level);
       isCandidate = level.hasCandidate;
       key = key.map(level::selectWinner);
     }
     this.slotCount = slotCount;
     this.exists = isCandidate;
+    this.keys = keys;
     this.winningKey = key;
   }
 
-  /** Returns the extreme key, or slot 0's key if there is no candidate. */
+  /** Returns the candidates' extreme key, or that of all slots if there is no candidate. */
   BitVector getWinningKey() {
     return winningKey;
   }
@@ -62,19 +59,47 @@ final class Tournament {
     for (Level level : levels.reversed()) {
       oneHot = level.markWinners(oneHot);
     }
-    return new Selection(slotCount, oneHot, exists);
+    // A narrowed key's top bit may be the inverse of its column's.
+    Map<Bit, Bit> knownBits = new HashMap<>();
+    for (int bit = 0; bit < keys.getWidth(); bit++) {
+      knownBits.put(keys.getBit(bit), winningKey.getBit(bit));
+      knownBits.put(keys.getBit(bit).not(), winningKey.getBit(bit).not());
+    }
+    return new Selection(slotCount, oneHot, exists, knownBits);
+  }
+
+  /** A group compares all pairs and selects one key, so radix 3 costs no more than radix 2. */
+  private static Schedule findSchedule(
+      int rowCount, double levelCost, Map<Integer, Schedule> schedules) {
+    Schedule best = schedules.get(rowCount);
+    if (best == null) {
+      best = new Schedule(Double.POSITIVE_INFINITY, 0);
+      for (int radix = 2; radix <= Math.min(rowCount, MAX_RADIX); radix++) {
+        int groupCount = rowCount / radix;
+        double cost =
+            levelCost
+                + groupCount * (radix * (radix - 1) / 2.0 + 1)
+                + findSchedule(groupCount + rowCount % radix, levelCost, schedules).cost();
+        best = cost < best.cost() ? new Schedule(cost, radix) : best;
+      }
+      schedules.put(rowCount, best);
+    }
+    return best;
   }
 
   /**
    * Groups of {@code radix} adjacent rows, which are their members. A wire over members or pairs
-   * has a block of {@code groupCount} rows for each.
+   * has a block of {@code groupCount} rows for each. The winners are one row of each group, and
+   * then the remaining rows, which cost no gate.
    */
   private static final class Level {
-    final int groupCount;
+    final int winnerCount;
     final Bit hasCandidate;
 
     private final int rowCount;
     private final int radix;
+    private final int groupCount;
+    private final RowTerms remainingRows;
     private final RowTerms firstMembers;
     private final RowTerms laterMembers;
     private final RowTerms repeatedFirstMembers;
@@ -83,16 +108,14 @@ final class Tournament {
     /** For each member but the first, which wins if no other does. */
     private final Bit isWinner;
 
-    Level(
-        int rowCount,
-        int radix,
-        Bit isCandidate,
-        BitVector key,
-        boolean findsLargest,
-        CircuitGoal goal) {
+    Level(int rowCount, int radix, Bit isCandidate, BitVector key, boolean findsLargest) {
       this.rowCount = rowCount;
       this.radix = radix;
-      groupCount = Math.ceilDiv(rowCount, radix);
+      groupCount = rowCount / radix;
+      winnerCount = groupCount + rowCount % radix;
+      remainingRows =
+          Rows.createGather(
+              winnerCount, row -> row < groupCount ? Rows.ZERO_ROW : row + rowCount - winnerCount);
       firstMembers = gatherMembers(1, _ -> 0);
       laterMembers = gatherMembers(radix - 1, block -> block + 1);
       repeatedFirstMembers = gatherMembers(radix - 1, _ -> 0);
@@ -101,50 +124,66 @@ final class Tournament {
         sums.addRun(0, block * groupCount, block * groupCount, groupCount);
       }
       blockSums = sums.build();
-      Bit isRightWinner = comparePairs(isCandidate, key, findsLargest, goal);
+      Bit isRightWinner = comparePairs(isCandidate, key, findsLargest);
       isWinner =
           Bit.andAll(
               IntStream.range(0, radix - 1)
                   .mapToObj(rank -> checkOpponent(isRightWinner, rank))
                   .toList());
-      hasCandidate =
+      Bit isOccupied =
           Bit.orAll(
               IntStream.range(0, radix)
                   .mapToObj(member -> isCandidate.sumRows(gatherMembers(1, _ -> member)))
                   .toList());
+      hasCandidate = appendRemainingRows(isOccupied, isCandidate);
     }
 
-    /** Returns the winner's {@code bit} in each group, for one communicated bit. */
+    /** Returns the winners' {@code bit}, for one communicated bit in each group. */
     Bit selectWinner(Bit bit) {
       if (bit.isConstant()) {
         return bit;
       }
       Bit differences = bit.sumRows(laterMembers).xor(bit.sumRows(repeatedFirstMembers));
-      return bit.sumRows(firstMembers).xor(isWinner.sumProducts(differences, blockSums));
+      return appendRemainingRows(
+          bit.sumRows(firstMembers).xor(isWinner.sumProducts(differences, blockSums)), bit);
     }
 
-    /** Returns the rows that win a group in which {@code isSelected} is set. */
+    /** Returns the rows of the winners for which {@code isSelected} is set. */
     Bit markWinners(Bit isSelected) {
       Bit later = isWinner.and(isSelected.sumRows(gatherBlocks(radix - 1, _ -> 0)));
-      Bit first = isSelected.xor(later.sumRows(blockSums));
-      return first
-          .sumRows(
-              Rows.createGather(rowCount, row -> row % radix == 0 ? row / radix : Rows.ZERO_ROW))
-          .xor(
-              later.sumRows(
-                  Rows.createGather(
-                      rowCount,
-                      row ->
-                          row % radix == 0
-                              ? Rows.ZERO_ROW
-                              : (row % radix - 1) * groupCount + row / radix)));
+      Bit first = isSelected.xor(padToWinners(later.sumRows(blockSums)));
+      int memberCount = groupCount * radix;
+      RowTerms firstRows =
+          Rows.createGather(
+              rowCount,
+              row ->
+                  row >= memberCount
+                      ? row - rowCount + winnerCount
+                      : row % radix == 0 ? row / radix : Rows.ZERO_ROW);
+      RowTerms laterRows =
+          Rows.createGather(
+              rowCount,
+              row ->
+                  row >= memberCount || row % radix == 0
+                      ? Rows.ZERO_ROW
+                      : (row % radix - 1) * groupCount + row / radix);
+      return first.sumRows(firstRows).xor(later.sumRows(laterRows));
+    }
+
+    private Bit appendRemainingRows(Bit groups, Bit rows) {
+      return winnerCount == groupCount
+          ? groups
+          : padToWinners(groups).xor(rows.sumRows(remainingRows));
+    }
+
+    private Bit padToWinners(Bit groups) {
+      return Rows.sliceWithZeros(groups, 0, groupCount, winnerCount);
     }
 
     /**
      * Returns, in the order of {@link #getPairIndex}, whether the later member of a pair wins it.
      */
-    private Bit comparePairs(
-        Bit isCandidate, BitVector key, boolean findsLargest, CircuitGoal goal) {
+    private Bit comparePairs(Bit isCandidate, BitVector key, boolean findsLargest) {
       int[] lefts = IntStream.range(1, radix).flatMap(right -> IntStream.range(0, right)).toArray();
       int[] rights =
           IntStream.range(1, radix)
@@ -152,13 +191,15 @@ final class Tournament {
               .toArray();
       RowTerms leftRows = gatherMembers(lefts.length, pair -> lefts[pair]);
       RowTerms rightRows = gatherMembers(rights.length, pair -> rights[pair]);
+      // The top bit makes each candidate beat each other row.
+      BitVector rank =
+          key.xor(
+              BitVector.of(findsLargest ? isCandidate : isCandidate.not())
+                  .shiftLeft(key.getWidth()));
       Bit isRightLess =
-          goal.lessThan(
-              key.map(bit -> bit.isConstant() ? bit : bit.sumRows(rightRows)),
-              key.map(bit -> bit.isConstant() ? bit : bit.sumRows(leftRows)));
-      Bit hasRight = isCandidate.sumRows(rightRows);
-      Bit hasBoth = isCandidate.sumRows(leftRows).and(hasRight);
-      return hasRight.xor(hasBoth.and(findsLargest ? isRightLess : isRightLess.not()));
+          rank.map(bit -> bit.isConstant() ? bit : bit.sumRows(rightRows))
+              .lessThan(rank.map(bit -> bit.isConstant() ? bit : bit.sumRows(leftRows)));
+      return findsLargest ? isRightLess.not() : isRightLess;
     }
 
     /** Returns whether each later member beats the {@code rank}-th of its other members. */
@@ -184,16 +225,11 @@ final class Tournament {
       return right * (right - 1) / 2 + left;
     }
 
-    /**
-     * Returns the terms that fill each block with a member's rows; those past the end are zeros.
-     */
+    /** Returns the terms that fill each block with a member's rows. */
     private RowTerms gatherMembers(int blockCount, IntUnaryOperator getMember) {
       return Rows.createGather(
           blockCount * groupCount,
-          row -> {
-            int source = row % groupCount * radix + getMember.applyAsInt(row / groupCount);
-            return source < rowCount ? source : Rows.ZERO_ROW;
-          });
+          row -> row % groupCount * radix + getMember.applyAsInt(row / groupCount));
     }
 
     private RowTerms gatherBlocks(int blockCount, IntUnaryOperator getBlock) {

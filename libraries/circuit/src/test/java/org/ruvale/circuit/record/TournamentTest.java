@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.mpc.circuit.Bit;
@@ -18,7 +19,7 @@ class TournamentTest {
 
   /** Lane n has candidates with a probability of (n / 63)^3, and the keys often tie. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 5, 9, 12, 17, 48, 65, 128, 1_000, 2_500})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 7, 9, 12, 17, 48, 65, 128, 1_000, 2_500})
   void bothGoalsFindTheSameRecordAsAScan(int slotCount) {
     SplittableRandom random = new SplittableRandom(slotCount);
     long[][] planes = new long[KEY_WIDTH + 1][];
@@ -57,9 +58,22 @@ class TournamentTest {
         }
       }
       expectedOneHot[Math.max(0, winner)] |= winner < 0 ? 0 : 1L << lane;
-      assertThat(getKey(results, 0, lane)).isEqualTo(getKey(planes, Math.max(0, winner), lane));
+      assertThat(getKey(results, 0, lane))
+          .isEqualTo(
+              winner < 0
+                  ? findExtremeKey(planes, lane, findsLargest)
+                  : getKey(planes, winner, lane));
     }
     assertThat(results[KEY_WIDTH]).isEqualTo(expectedOneHot);
+  }
+
+  /** Returns the smallest or the largest key of all slots, whether they are candidates or not. */
+  private static long findExtremeKey(long[][] planes, int lane, boolean findsLargest) {
+    var keys =
+        IntStream.range(0, planes[0].length)
+            .mapToLong(slot -> getKey(planes, slot, lane))
+            .summaryStatistics();
+    return findsLargest ? keys.getMax() : keys.getMin();
   }
 
   private static long getKey(long[][] planes, int row, int lane) {

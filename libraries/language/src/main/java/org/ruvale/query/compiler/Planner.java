@@ -59,7 +59,9 @@ record Planner(
         reductions.add(definitions.getReduction(reductionIndex));
       }
     }
-    List<Plan.Variable> variables = reductions.stream().map(x -> planVariable(x, columns)).toList();
+    List<Window> windows = reductions.stream().flatMap(x -> x.window().stream()).toList();
+    List<Plan.Variable> variables =
+        reductions.stream().map(x -> planVariable(x, windows, columns)).toList();
     List<Expression> selection =
         conditions.stream()
             .flatMap(
@@ -83,20 +85,19 @@ record Planner(
   private Plan.Index planIndex(IndexDefinition definition, SharedColumns columns) {
     return new Plan.Index(
         columns.shareRecordValue(definition.filter()),
-        columns.shareRecordValue(startDate),
+        columns.shareRecordValue(definition.simplify(startDate)),
         definition.last(),
         definition.limit(),
         columns.getIndexValues());
   }
 
-  /** Order keys and windows use the stored dates, which aggregators cache across queries. */
-  private Plan.Variable planVariable(Reduction reduction, SharedColumns columns) {
+  /** Order keys and windows use the stored dates' low bits, which are cached across queries. */
+  private Plan.Variable planVariable(
+      Reduction reduction, List<Window> allWindows, SharedColumns columns) {
     Expression inWindow =
         reduction
             .window()
-            .map(window ->
-                window.contains(
-                    columns.shareRecordValue(startDate), columns.shareIndexValue(window.anchor())))
+            .map(window -> planWindow(window, allWindows, columns))
             .orElse(Expressions.TRUE);
     boolean ordered =
         reduction.aggregate() == Plan.Aggregate.FIRST
@@ -111,8 +112,24 @@ record Planner(
                 .filter(window -> window.excludesAnchorRecord(startDate))
                 .isPresent(),
         columns.shareRecordValue(reduction.value()),
-        ordered ? columns.shareRecordValue(startDate) : Expressions.FALSE,
+        ordered
+            ? columns.shareRecordValue(definitions.inferDates(reduction).narrow(startDate))
+            : Expressions.FALSE,
         reduction.range());
+  }
+
+  /** The windows of one anchor share a modulus. If one needs all bits, they share those. */
+  private Expression planWindow(Window window, List<Window> allWindows, SharedColumns columns) {
+    Optional<WindowModulus> modulus =
+        WindowModulus.find(
+            DateBounds.infer(index.orElseThrow().filter(), window.anchor()),
+            allWindows.stream().filter(x -> x.anchor().equals(window.anchor())).toList());
+    return Expressions.and(
+        window.contains(
+            columns.shareRecordValue(startDate),
+            columns.shareIndexValue(window.anchor()),
+            modulus.map(WindowModulus::width)),
+        columns.shareRecordValue(modulus.map(x -> x.testDate(startDate)).orElse(Expressions.TRUE)));
   }
 
   /** Reorders a conjunction so that its conditions on the index record become one bit. */

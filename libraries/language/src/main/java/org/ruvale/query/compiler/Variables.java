@@ -254,7 +254,8 @@ final class Variables {
         .withLevelOrder(value.levels());
   }
 
-  private DateBounds inferDates(Reduction records) {
+  /** Returns bounds of the start dates of the {@code records} that qualify for any unit. */
+  DateBounds inferDates(Reduction records) {
     DateBounds dates = DateBounds.infer(records.filter, startDate.value());
     return records
         .window

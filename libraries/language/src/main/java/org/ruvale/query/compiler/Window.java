@@ -6,7 +6,9 @@ import static org.ruvale.query.expression.Expressions.lessOrEqual;
 import static org.ruvale.query.expression.Expressions.subtract;
 import static org.ruvale.query.plan.QueryLimits.MAX_WINDOW_DAYS;
 
+import java.util.Optional;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.Expressions;
 import org.ruvale.query.syntax.DocumentNode;
 
 /**
@@ -30,17 +32,29 @@ record Window(Expression anchor, long from, long to) {
   }
 
   /**
-   * Returns whether {@code date} is in the window. The result depends on this window alone, so that
-   * aggregators can cache it. The top bit of {@code a - b} tells whether {@code a > b} at no cost,
-   * which decides the direction of the subtraction.
+   * Returns whether {@code date} is in the window, modulo 2^width. The result depends on this
+   * window and the width alone, so that aggregators can cache it. The top bit of {@code a - b}
+   * tells whether {@code a > b} at no cost, which decides the direction of the subtraction.
+   *
+   * @param width that of a {@link WindowModulus}, or nothing for the exact difference
    */
-  Expression contains(Expression date, Expression anchorDate) {
-    if (from == 0 || to == -1) {
-      Expression daysBefore = subtract(anchorDate, date);
-      return and(lessOrEqual(constant(-to), daysBefore), lessOrEqual(daysBefore, constant(-from)));
-    }
-    Expression daysAfter = subtract(date, anchorDate);
-    return and(lessOrEqual(constant(from), daysAfter), lessOrEqual(daysAfter, constant(to)));
+  Expression contains(Expression date, Expression anchorDate, Optional<Integer> width) {
+    return from == 0 || to == -1
+        ? testRange(subtract(anchorDate, date), -to, -from, width)
+        : testRange(subtract(date, anchorDate), from, to, width);
+  }
+
+  private static Expression testRange(
+      Expression days, long min, long max, Optional<Integer> width) {
+    Expression wrapped = width.map(x -> wrapDays(days, min, max, x)).orElse(days);
+    return and(lessOrEqual(constant(min), wrapped), lessOrEqual(wrapped, constant(max)));
+  }
+
+  /** The low bits of a difference start at 1, so a base of 1 modulo half the span costs no gate. */
+  private static Expression wrapDays(Expression days, long min, long max, int width) {
+    long span = 1L << width;
+    long base = min - Math.floorMod(min - 1, span / 2);
+    return Expressions.wrap(days, max < base + span ? base : min, width);
   }
 
   /** Returns whether no record is in its own window. Sites reject an end before the start. */

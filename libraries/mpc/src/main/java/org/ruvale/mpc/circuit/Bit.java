@@ -2,7 +2,11 @@ package org.ruvale.mpc.circuit;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Sets;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +150,20 @@ public final class Bit {
   /** Returns the disjunction of {@code bits} as a balanced tree; false if there are none. */
   public static Bit orAll(List<Bit> bits) {
     return andAll(bits.stream().map(Bit::not).toList()).not();
+  }
+
+  /** Returns {@code outputs} and all wires that they depend on. */
+  public static Set<Bit> findReachableWires(List<Bit> outputs) {
+    Set<Bit> wires = Sets.newIdentityHashSet();
+    Deque<Bit> stack = new ArrayDeque<>(outputs);
+    while (!stack.isEmpty()) {
+      Bit wire = stack.pop();
+      if (wires.add(wire) && wire.left != null) {
+        stack.push(wire.left);
+        stack.push(wire.right == null ? wire.left : wire.right);
+      }
+    }
+    return wires;
   }
 
   /** Returns the wire whose row t is the XOR of the left rows of the terms with target t. */

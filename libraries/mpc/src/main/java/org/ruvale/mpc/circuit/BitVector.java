@@ -175,13 +175,28 @@ public record BitVector(List<Bit> bits) {
     return new BitVector(sum);
   }
 
-  /** Compares with at most one AND and one round for each bit. */
+  /**
+   * Compares with one communicated bit for each bit, in about {@code sqrt(2 * width)} rounds.
+   *
+   * <p>The result is {@code other}'s bit at the highest difference. Within a block of bits, that is
+   * an inner product with the equalities of the block's prefixes, which do not depend on the lower
+   * blocks. Block n has n bits, so its equalities are ready with the result of block n - 1.
+   */
   public Bit lessThan(BitVector other) {
-    Bit borrow = Bit.ZERO;
-    for (int index = 0; index < getCommonWidth(other); index++) {
-      borrow = Bit.majority(getBit(index).not(), other.getBit(index), borrow);
+    int width = getCommonWidth(other);
+    Bit isLess = Bit.ZERO;
+    for (int from = 0, length = 1; from < width; from += length++) {
+      int top = Math.min(width, from + length) - 1;
+      Bit result = other.getBit(top);
+      Bit isPrefixEqual = Bit.ONE;
+      for (int index = top; index >= from; index--) {
+        isPrefixEqual = isPrefixEqual.and(getBit(index).xor(other.getBit(index)).not());
+        Bit lower = index == from ? isLess : other.getBit(index - 1);
+        result = result.xor(isPrefixEqual.and(other.getBit(index).xor(lower)));
+      }
+      isLess = result;
     }
-    return borrow;
+    return isLess;
   }
 
   /** Compares in a logarithmic number of rounds, with up to three ANDs for each bit. */

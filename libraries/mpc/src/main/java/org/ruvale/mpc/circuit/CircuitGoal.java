@@ -11,8 +11,4 @@ public enum CircuitGoal {
   public BitVector add(BitVector left, BitVector right, int width) {
     return this == FEW_GATES ? left.add(right, width) : left.addInFewRounds(right, width);
   }
-
-  public Bit lessThan(BitVector left, BitVector right) {
-    return this == FEW_GATES ? left.lessThan(right) : left.lessThanInFewRounds(right);
-  }
 }

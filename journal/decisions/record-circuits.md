@@ -1,0 +1,45 @@
+# Cheaper record circuits
+
+## The problem
+
+Between operators with 1 Gbit/s and 20 ms, a lone query spent 1.6 of its 2.6 s in rounds, and at 1.7 answers/s the links were 80% full. In `CircuitBenchmark`
+the record circuits were the largest part of both: 40 of 98 MB, and 88 of 153 rounds. Moving the rows cost another 26 MB.
+
+That benchmark takes 490 core-s for 100 queries. The figures below are therefore sums over the planner's routes for 200 queries on 18M persons, with each compiled
+circuit's exact bits and rounds. They leave out the selection, the noise, the release and the checks, and the tally's rounds. For the start, they give 96.7 MB where the benchmark
+measures 92.9 on its 100 queries. Cells are MB from one party / rounds of the deepest chunk.
+
+## Each change by itself
+
+| consecutive changes | all | lighter half | heaviest 5% |
+|---|---|---|---|
+| the start | 96.7 / 103 | 38.0 / 92 | 423 / 124 |
+| comparisons by inner products; tournaments without empty rows, and with radix 3 | 89.5 / 93 | 34.3 / 87 | 406 / 100 |
+| narrow dates; only the planes that are read are moved; the anchor is the tournament's key | 79.4 / 88 | 29.9 / 82 | 382 / 94 |
+
+## Comparisons
+
+A ripple comparator sent 16 bits in 16 rounds, and a logarithmic one 46 bits in 5. But an XOR of ANDs costs one bit, and the result is the XOR of each prefix's equality times a linear term.
+A block of m bits thus costs m - 1 equalities and one sum. Blocks of 1, 2, 3, 4 and 5 bits compute their equalities at the same time, so 15 bits take 15 bits and 5 rounds.
+
+A tournament had padded each level to whole groups, so 3 slots cost six operations on a key instead of four. The remaining rows now pass to the next level.
+A group of three costs three comparisons and one selection, as much as two groups of two. A small search chooses the radixes.
+
+## Narrow dates
+
+An [earlier attempt](query-planning.md#what-was-dropped) was dropped because it made the cached matrices specific to a query. Now an order matrix is that of the whole date, which orders the candidates
+like the narrow key, and a window's matrix depends only on the modulus, not on the period. The flag's bounds are multiples of at least 512 days, so few such columns exist.
+
+A window from `end_date` stays at 16 bits unless the query bounds `end_date`, because a stay may end in 2075. That is most rates.
+
+| option for those | why not |
+|---|---|
+| a range of dates in the dictionary | the default dictionary would reject dates that sites hold today |
+| opening whether a selected person has a long stay | it depends on a record |
+| the lower bound alone | 15 bits and a flag |
+| testing the high bits by the weight of their Gray code | on paper 23 bits a slot instead of 31, but 11 more for each person |
+
+## Unread planes
+
+A column was moved whole if any wire had been created for it. So a count without variables moved the dates of a tournament that no output read, and a window on persons with one record
+subtracted a date from itself. The inputs are now those that the outputs reach.
