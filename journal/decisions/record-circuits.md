@@ -16,6 +16,8 @@ measures 92.9 on its 100 queries. Cells are MB from one party / rounds of the de
 | the start | 96.7 / 103 | 38.0 / 92 | 423 / 124 |
 | comparisons by inner products; tournaments without empty rows, and with radix 3 | 89.5 / 93 | 34.3 / 87 | 406 / 100 |
 | narrow dates; only the planes that are read are moved; the anchor is the tournament's key | 79.4 / 88 | 29.9 / 82 | 382 / 94 |
+| carry-skip adders in place of logarithmic ones; carry-save sums | 79.6 / 87 | 29.9 / 81 | 384 / 89 |
+| 120 kB for each round above 75, instead of 60 kB above 85 | 82.3 / 82 | 31.1 / 76 | 391 / 81 |
 
 ## Comparisons
 
@@ -43,3 +45,21 @@ A window from `end_date` stays at 16 bits unless the query bounds `end_date`, be
 
 A column was moved whole if any wire had been created for it. So a count without variables moved the dates of a tournament that no output read, and a window on persons with one record
 subtracted a date from itself. The inputs are now those that the outputs reach.
+
+## The price of a round, again
+
+The same blocks give an adder of about `2 * sqrt(width)` rounds for 1.5 bits a bit: 11 bits take 5 rounds, as in Sklansky's adder, which sends over twice as much. A shallow record circuit
+now sends 1.17 times the bytes for 0.76 times the rounds. At 1 Gbit/s and 10 ms, a round takes as long as 1.25 MB.
+
+| free rounds | kB for each further round of a chunk | all | heaviest 5% |
+|---|---|---|---|
+| no price | | 78.5 / 95 | 380 / 97 |
+| 85 | 60 | 79.6 / 87 | 384 / 89 |
+| 75 | 60 | 80.9 / 85 | 386 / 88 |
+| 60 | 60 | 82.8 / 82 | 389 / 83 |
+| **75** | **120** | 82.3 / 82 | 391 / 81 |
+
+No price goes much lower, because first member's passes take 36 to 46 of those rounds.
+
+Bundles of 8 persons were expected to save 1 to 2 MB in sparse chunks. In place of other sizes they saved 0.1 MB. Beside them they cost 1.7 MB and 3 rounds, since twelve schedules
+must share the overflow probability, and each then needs another pass. They were not kept.

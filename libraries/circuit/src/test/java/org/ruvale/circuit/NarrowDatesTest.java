@@ -29,7 +29,7 @@ class NarrowDatesTest {
           showsPeriod
               ? "%s BETWEEN '%s' AND '%s'"
                   .formatted(anchor, LocalDate.ofEpochDay(firstDay), LocalDate.ofEpochDay(lastDay))
-              : "%s - DATE '1970-01-01' BETWEEN %d AND %d".formatted(anchor, firstDay, lastDay);
+              : "%s - DATE '1969-12-31' BETWEEN %d AND %d".formatted(anchor, firstDay + 1, lastDay + 1);
       String window = "window: {anchor: %s, from: %d, to: %d}";
       return SampleQuery.compilePlan(
           """

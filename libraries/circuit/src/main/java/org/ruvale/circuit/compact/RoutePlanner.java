@@ -39,18 +39,18 @@ public record RoutePlanner(
   /**
    * A query waits for its deepest chunk. So a chunk's rounds up to its units are free as far as the
    * other chunks need them anyway, and each further one costs some bits; see
-   * journal/decisions/query-rounds.md.
+   * journal/decisions/record-circuits.md.
    */
-  private static final int FREE_ROUND_COUNT = 85;
+  private static final int FREE_ROUND_COUNT = 75;
 
-  private static final double COST_PER_ROUND = 480_000;
+  private static final double COST_PER_ROUND = 960_000;
 
   /**
    * What {@link CircuitGoal#FEW_ROUNDS} does to a usual record circuit, which saves compiling it.
    */
-  private static final double SHALLOW_BIT_FACTOR = 1.5;
+  private static final double SHALLOW_BIT_FACTOR = 1.17;
 
-  private static final double SHALLOW_ROUND_FACTOR = 0.55;
+  private static final double SHALLOW_ROUND_FACTOR = 0.76;
 
   private static final int SHUFFLE_ROUND_COUNT = 4;
 

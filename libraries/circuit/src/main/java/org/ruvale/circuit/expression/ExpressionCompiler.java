@@ -99,7 +99,7 @@ public final class ExpressionCompiler {
     OffsetVector a = compileValue(left);
     OffsetVector b = compileValue(right);
     if (right.isConstant()) {
-      return a.lessThan(b.offset(), goal);
+      return a.lessThan(b.offset());
     }
     long offset = Math.min(a.offset(), b.offset());
     int width = getBitLength(left.getRange().union(right.getRange()).max() - offset);
@@ -143,6 +143,12 @@ public final class ExpressionCompiler {
     BitVector remainder =
         compileValue(node.getOperand(0))
             .rebase(minQuotient * divisor, getBitLength(maxRemainder), goal);
+    if (Long.bitCount(divisor) == 1) {
+      int shift = Long.numberOfTrailingZeros(divisor);
+      return node.getOperator() == Operator.DIVIDE
+          ? new OffsetVector(minQuotient, remainder.shiftRight(shift))
+          : new OffsetVector(0, remainder.resize(shift));
+    }
     var quotientBits = new ArrayList<Bit>();
     for (int i = getBitLength(maxRemainder / divisor) - 1; i >= 0; i--) {
       BitVector subtrahend = BitVector.constant(divisor << i);
@@ -166,7 +172,7 @@ public final class ExpressionCompiler {
         goal == CircuitGoal.FEW_GATES
             ? ConstantComparisons.lessThanEach(operand.bits(), bounds)
             : bounds.stream()
-                .map(bound -> operand.lessThan(operand.offset() + bound, goal))
+                .map(bound -> operand.lessThan(operand.offset() + bound))
                 .toList();
     BitVector result = BitVector.constant(parameters.getLast() - range.min(), range.getWidth());
     for (int i = 0; i < bounds.size(); i++) {

@@ -44,12 +44,9 @@ record OffsetVector(long offset, BitVector bits) {
     return new OffsetVector(sumOffset, goal.add(bits, other.bits, getBitLength(max - sumOffset)));
   }
 
-  Bit lessThan(long bound, CircuitGoal goal) {
-    if (bound <= offset) {
-      return Bit.ZERO;
-    }
-    return goal == CircuitGoal.FEW_ROUNDS
-        ? bits.lessThan(BitVector.constant(bound - offset))
+  Bit lessThan(long bound) {
+    return bound <= offset
+        ? Bit.ZERO
         : ConstantComparisons.lessThan(bits, BitVector.constant(bound - offset));
   }
 }

@@ -216,7 +216,7 @@ final class BucketBuilder {
     private BitVector sumValues(Bit passes, Plan.Variable variable) {
       int width = variable.range().getWidth();
       BitVector valueMin = BitVector.constant(variable.value().getRange().min(), width);
-      return Rows.sumRows(pairs.compile(variable.value()).and(passes), slotCount)
+      return Rows.sumRows(pairs.compile(variable.value()).and(passes), slotCount, wires.goal)
           .add(valueMin.multiply(Rows.countRows(passes, slotCount), width), width);
     }
 

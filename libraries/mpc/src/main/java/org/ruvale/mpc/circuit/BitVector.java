@@ -113,6 +113,27 @@ public record BitVector(List<Bit> bits) {
     return new BitVector(sum);
   }
 
+  /**
+   * Adds modulo 2^width in about {@code 2 * sqrt(width)} rounds, with about 1.5 communicated bits
+   * for each bit. The carries skip blocks, which first grow as in {@link #lessThan}, and then
+   * shrink, so that the ripples inside them end together.
+   */
+  public BitVector addInBlocks(BitVector other, int width) {
+    int roundCount = 1;
+    while ((roundCount + 2) * (roundCount + 2) / 4 < width) {
+      roundCount++;
+    }
+    List<Bit> sum = new ArrayList<>(width);
+    Bit carry = Bit.ZERO;
+    for (int block = 1; sum.size() < width; block++) {
+      int from = sum.size();
+      int length = Math.min(width - from, Math.min(block, roundCount + 2 - block));
+      sum.addAll(shiftRight(from).add(other.shiftRight(from), carry, length).bits());
+      carry = computeBlockCarry(other, carry, from, from + length);
+    }
+    return new BitVector(sum);
+  }
+
   /** Adds modulo 2^width in a logarithmic number of rounds (Sklansky's adder). */
   public BitVector addInFewRounds(BitVector other, int width) {
     BitVector halfSum = xor(other).resize(width);
@@ -176,25 +197,15 @@ public record BitVector(List<Bit> bits) {
   }
 
   /**
-   * Compares with one communicated bit for each bit, in about {@code sqrt(2 * width)} rounds.
-   *
-   * <p>The result is {@code other}'s bit at the highest difference. Within a block of bits, that is
-   * an inner product with the equalities of the block's prefixes, which do not depend on the lower
-   * blocks. Block n has n bits, so its equalities are ready with the result of block n - 1.
+   * Compares with one communicated bit for each bit, in about {@code sqrt(2 * width)} rounds. Block
+   * n has n bits, so its products are ready with the carry of block n - 1.
    */
   public Bit lessThan(BitVector other) {
-    int width = getCommonWidth(other);
+    BitVector inverted = resize(getCommonWidth(other)).map(Bit::not);
     Bit isLess = Bit.ZERO;
-    for (int from = 0, length = 1; from < width; from += length++) {
-      int top = Math.min(width, from + length) - 1;
-      Bit result = other.getBit(top);
-      Bit isPrefixEqual = Bit.ONE;
-      for (int index = top; index >= from; index--) {
-        isPrefixEqual = isPrefixEqual.and(getBit(index).xor(other.getBit(index)).not());
-        Bit lower = index == from ? isLess : other.getBit(index - 1);
-        result = result.xor(isPrefixEqual.and(other.getBit(index).xor(lower)));
-      }
-      isLess = result;
+    for (int from = 0, length = 1; from < inverted.getWidth(); from += length++) {
+      int to = Math.min(inverted.getWidth(), from + length);
+      isLess = inverted.computeBlockCarry(other, isLess, from, to);
     }
     return isLess;
   }
@@ -221,6 +232,22 @@ public record BitVector(List<Bit> bits) {
     List<Bit> levels = new ArrayList<>(decode(mask.xor(isUpper), lowerCount));
     levels.addAll(decode(isUpper, levelCount - lowerCount));
     return levels;
+  }
+
+  /**
+   * Returns the carry out of the bits from {@code from} to {@code to}, exclusive, of a sum, for one
+   * communicated bit for each. It is {@code other}'s bit at the highest index that does not
+   * propagate: an inner product with prefix products, which do not wait for {@code carryIn}.
+   */
+  private Bit computeBlockCarry(BitVector other, Bit carryIn, int from, int to) {
+    Bit carry = other.getBit(to - 1);
+    Bit propagates = Bit.ONE;
+    for (int index = to - 1; index >= from; index--) {
+      propagates = propagates.and(getBit(index).xor(other.getBit(index)));
+      Bit lower = index == from ? carryIn : other.getBit(index - 1);
+      carry = carry.xor(propagates.and(other.getBit(index).xor(lower)));
+    }
+    return carry;
   }
 
   private record Comparison(Bit isLess, Bit isEqual) {}

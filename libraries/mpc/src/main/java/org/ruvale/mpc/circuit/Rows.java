@@ -59,9 +59,40 @@ public final class Rows {
         .resize(BitVector.constant(rowCount).getWidth());
   }
 
-  /** Returns the sum of the rows, with about one AND for each bit. */
-  public static BitVector sumRows(BitVector value, int rowCount) {
-    return addRows(value, rowCount, Bit.ZERO, 0, 0);
+  /**
+   * Returns the sum of the rows, with about one AND for each bit. Each round replaces three rows by
+   * two, so only the last two rows need an adder of {@code goal}.
+   */
+  public static BitVector sumRows(BitVector value, int rowCount, CircuitGoal goal) {
+    int width = value.getWidth() + BitVector.constant(rowCount - 1).getWidth();
+    BitVector addends = value;
+    int count = rowCount;
+    for (; count > 2; count -= count / 3) {
+      addends = compressRows(addends, count).resize(width).trim();
+    }
+    return count == 1
+        ? addends
+        : goal.add(addends.map(bit -> bit.sliceRows(0, 1)), addends.map(bit -> bit.sliceRows(1, 2)), width);
+  }
+
+  /** Returns the same sum in fewer rows: the carries of triples, their sums, and the other rows. */
+  private static BitVector compressRows(BitVector value, int rowCount) {
+    int third = rowCount / 3;
+    int newRowCount = rowCount - third;
+    RowTerms.Builder builder = new RowTerms.Builder(newRowCount);
+    RowTerms sums =
+        builder
+            .addRun(third, 0, 0, third)
+            .addRun(third, third, 0, third)
+            .addRun(third, 2 * third, 0, rowCount - 2 * third)
+            .build();
+    BitVector carries =
+        value.map(bit ->
+            Bit.majority(
+                bit.sliceRows(0, third), bit.sliceRows(third, 2 * third), bit.sliceRows(2 * third, 3 * third)));
+    return value
+        .map(bit -> bit.sumRows(sums))
+        .xor(carries.map(bit -> sliceWithZeros(bit, 0, third, newRowCount)).shiftLeft(1));
   }
 
   /** Adds halves; the rows {@code carryFrom} to {@code carryTo} of {@code carries} carry in. */

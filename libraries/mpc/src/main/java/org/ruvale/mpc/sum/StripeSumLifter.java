@@ -23,6 +23,9 @@ import org.ruvale.mpc.party.SharedPlane;
  * and a Boolean circuit counts the overflows.
  */
 final class StripeSumLifter {
+  /** Converting a digit of this many counters to the ring costs 32 kB, and saves their rounds. */
+  private static final int COUNTER_COUNT = 4_096;
+
   private final Party party;
   private final int dealer;
   private final int[] ringWidths;
@@ -34,9 +37,10 @@ final class StripeSumLifter {
   private final int[] ringMasks;
   private final long[] shareSums;
 
+  private final int stripesPerRow;
   private final int wordCount;
 
-  /** One row for each stripe of each tile, and one lane for each pair. */
+  /** Each row has one lane for each pair in each of its stripes. */
   private final long[] topBits;
 
   StripeSumLifter(Party party, int dealer, int[] ringWidths, int tileCount) {
@@ -47,8 +51,10 @@ final class StripeSumLifter {
     this.dealerPart = new int[ringWidths.length * STRIPE_COUNT];
     this.ringMasks = new int[dealerPart.length];
     this.shareSums = new long[dealerPart.length];
-    this.wordCount = Math.ceilDiv(ringWidths.length, Long.SIZE);
-    this.topBits = new long[tileCount * STRIPE_COUNT * wordCount];
+    int stripeCount = tileCount * STRIPE_COUNT;
+    this.stripesPerRow = Math.clamp(COUNTER_COUNT / ringWidths.length, 1, stripeCount);
+    this.wordCount = Math.ceilDiv(stripesPerRow * ringWidths.length, Long.SIZE);
+    this.topBits = new long[Math.ceilDiv(stripeCount, stripesPerRow) * wordCount];
     Arrays.setAll(ringMasks, index -> (1 << (ringWidths[index / STRIPE_COUNT] - 1)) - 1);
   }
 
@@ -68,21 +74,26 @@ final class StripeSumLifter {
     } else {
       codec.fillRandom(party.getPrg(Peer.NEXT), dealerPart);
     }
-    for (int index = 0; index < dealerPart.length; index++) {
-      long share =
-          (((long) stripeSums[index] + dealerPart[index] + rounding) >> 1) & ringMasks[index];
-      shareSums[index] += share;
-      int pair = index / STRIPE_COUNT;
-      int row = tile * STRIPE_COUNT + index % STRIPE_COUNT;
-      topBits[row * wordCount + pair / Long.SIZE] |=
-          (((ringMasks[index] >>> 1) - share) >>> 63) << pair;
+    for (int stripe = 0; stripe < STRIPE_COUNT; stripe++) {
+      int stripeIndex = tile * STRIPE_COUNT + stripe;
+      int firstWord = stripeIndex / stripesPerRow * wordCount;
+      int lane = stripeIndex % stripesPerRow * ringWidths.length;
+      for (int index = stripe; index < dealerPart.length; index += STRIPE_COUNT, lane++) {
+        long share =
+            (((long) stripeSums[index] + dealerPart[index] + rounding) >> 1) & ringMasks[index];
+        shareSums[index] += share;
+        topBits[firstWord + lane / Long.SIZE] |= (((ringMasks[index] >>> 1) - share) >>> 63) << lane;
+      }
     }
   }
 
   /** Returns additive shares of each pair's total. */
   long[] finish() {
     long[] counts =
-        RingConversion.convertToRing(party, dealer, countOverflows(), ringWidths.length);
+        RingConversion.convertToRing(party, dealer, countOverflows(), stripesPerRow * ringWidths.length);
+    for (int lane = ringWidths.length; lane < counts.length; lane++) {
+      counts[lane % ringWidths.length] += counts[lane];
+    }
     long[] totals = new long[ringWidths.length];
     Arrays.setAll(
         totals,
@@ -92,7 +103,7 @@ final class StripeSumLifter {
     return totals;
   }
 
-  /** Returns the digits of each pair's number of stripes in which a holder's top bit is set. */
+  /** Returns the digits of each lane's number of rows in which a holder's top bit is set. */
   private List<SharedPlane> countOverflows() {
     long[] zeros = new long[topBits.length];
     boolean isFirstHolder = party.getIndex() == Peer.NEXT.getIndex(dealer);

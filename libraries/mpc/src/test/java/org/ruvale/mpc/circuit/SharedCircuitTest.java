@@ -80,6 +80,37 @@ class SharedCircuitTest {
         .isLessThan(rowCount * 21 / 20 + 30);
   }
 
+  /** The operands' bits differ at most indexes, so that long carries are common. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 6, 7, 11, 12, 13, 16, 17, 31, 62})
+  void blockAddersAndComparatorsEqualJavasOperators(int width) {
+    BitVector inputs = BitVector.input(2 * width);
+    BitVector left = inputs.resize(width);
+    BitVector right = inputs.shiftRight(width);
+    List<Bit> outputs = new ArrayList<>(left.addInBlocks(right, width + 1).bits());
+    outputs.add(left.lessThan(right.map(Bit::not)));
+    Random random = new Random(width);
+    long[][] planes = Shares.generatePlanes(random, 2 * width, WORD_COUNT);
+    for (int bit = 0; bit < width; bit++) {
+      for (int word = 0; word < WORD_COUNT; word++) {
+        planes[width + bit][word] =
+            ~planes[bit][word] ^ (random.nextLong() & random.nextLong() & random.nextLong());
+      }
+    }
+
+    long[][] results = evaluateBothWays(inputs.bits(), outputs, planes);
+
+    for (int lane = 0; lane < 64 * WORD_COUNT; lane++) {
+      long a = Shares.readLane(planes, 0, width, lane);
+      long b = Shares.readLane(planes, width, width, lane);
+      assertThat(Shares.readLane(results, 0, width + 1, lane)).isEqualTo(a + b);
+      assertThat(Shares.readLane(results, width + 1, 1, lane))
+          .isEqualTo(a < (1L << width) - 1 - b ? 1 : 0);
+    }
+    assertThat(new SharedCircuit(0, inputs.bits(), outputs).getRoundCount())
+        .isLessThanOrEqualTo((int) (2 * Math.sqrt(width + 1)));
+  }
+
   @Test
   void sumOfProductsCostsOneBitAndAComparisonOneForEachBit() {
     BitVector inputs = BitVector.input(32);
