@@ -29,7 +29,8 @@ class NarrowDatesTest {
           showsPeriod
               ? "%s BETWEEN '%s' AND '%s'"
                   .formatted(anchor, LocalDate.ofEpochDay(firstDay), LocalDate.ofEpochDay(lastDay))
-              : "%s - DATE '1969-12-31' BETWEEN %d AND %d".formatted(anchor, firstDay + 1, lastDay + 1);
+              : "%s - DATE '1969-12-31' BETWEEN %d AND %d"
+                  .formatted(anchor, firstDay + 1, lastDay + 1);
       String window = "window: {anchor: %s, from: %d, to: %d}";
       return SampleQuery.compilePlan(
           """
@@ -104,7 +105,9 @@ class NarrowDatesTest {
 
     assertThat(new QueryCircuit(study.compilePlan(true), 0).estimateDenseBitsPerPerson(shape))
         .isLessThan(
-            new QueryCircuit(study.compilePlan(false), 0).estimateDenseBitsPerPerson(shape) * 4 / 5);
+            new QueryCircuit(study.compilePlan(false), 0).estimateDenseBitsPerPerson(shape)
+                * 4
+                / 5);
   }
 
   /** A quarter of the periods touch an end of the range of dates. */

@@ -171,9 +171,7 @@ public final class ExpressionCompiler {
     List<Bit> belowEdges =
         goal == CircuitGoal.FEW_GATES
             ? ConstantComparisons.lessThanEach(operand.bits(), bounds)
-            : bounds.stream()
-                .map(bound -> operand.lessThan(operand.offset() + bound))
-                .toList();
+            : bounds.stream().map(bound -> operand.lessThan(operand.offset() + bound)).toList();
     BitVector result = BitVector.constant(parameters.getLast() - range.min(), range.getWidth());
     for (int i = 0; i < bounds.size(); i++) {
       long toggled =

@@ -72,7 +72,10 @@ public final class Rows {
     }
     return count == 1
         ? addends
-        : goal.add(addends.map(bit -> bit.sliceRows(0, 1)), addends.map(bit -> bit.sliceRows(1, 2)), width);
+        : goal.add(
+            addends.map(bit -> bit.sliceRows(0, 1)),
+            addends.map(bit -> bit.sliceRows(1, 2)),
+            width);
   }
 
   /** Returns the same sum in fewer rows: the carries of triples, their sums, and the other rows. */
@@ -89,7 +92,9 @@ public final class Rows {
     BitVector carries =
         value.map(bit ->
             Bit.majority(
-                bit.sliceRows(0, third), bit.sliceRows(third, 2 * third), bit.sliceRows(2 * third, 3 * third)));
+                bit.sliceRows(0, third),
+                bit.sliceRows(third, 2 * third),
+                bit.sliceRows(2 * third, 3 * third)));
     return value
         .map(bit -> bit.sumRows(sums))
         .xor(carries.map(bit -> sliceWithZeros(bit, 0, third, newRowCount)).shiftLeft(1));

@@ -82,7 +82,8 @@ final class StripeSumLifter {
         long share =
             (((long) stripeSums[index] + dealerPart[index] + rounding) >> 1) & ringMasks[index];
         shareSums[index] += share;
-        topBits[firstWord + lane / Long.SIZE] |= (((ringMasks[index] >>> 1) - share) >>> 63) << lane;
+        topBits[firstWord + lane / Long.SIZE] |=
+            (((ringMasks[index] >>> 1) - share) >>> 63) << lane;
       }
     }
   }
@@ -90,7 +91,8 @@ final class StripeSumLifter {
   /** Returns additive shares of each pair's total. */
   long[] finish() {
     long[] counts =
-        RingConversion.convertToRing(party, dealer, countOverflows(), stripesPerRow * ringWidths.length);
+        RingConversion.convertToRing(
+            party, dealer, countOverflows(), stripesPerRow * ringWidths.length);
     for (int lane = ringWidths.length; lane < counts.length; lane++) {
       counts[lane % ringWidths.length] += counts[lane];
     }

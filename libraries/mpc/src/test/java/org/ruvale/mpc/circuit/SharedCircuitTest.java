@@ -94,7 +94,7 @@ class SharedCircuitTest {
     for (int bit = 0; bit < width; bit++) {
       for (int word = 0; word < WORD_COUNT; word++) {
         planes[width + bit][word] =
-            ~planes[bit][word] ^ (random.nextLong() & random.nextLong() & random.nextLong());
+            ~planes[bit][word] ^ random.longs(3).reduce(-1, (x, y) -> x & y);
       }
     }
 
