@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.sort.KeySums;
+import org.ruvale.mpc.sum.SortedCounts;
 import org.ruvale.query.plan.Plan;
 
 class CircuitCostTest {
@@ -49,6 +50,18 @@ class CircuitCostTest {
             new QueryCircuit(plan, 0)
                 .estimateDenseBitsPerPerson(new Chunk.Shape(2, true, Set.of())))
         .isBetween(sortBits, 2 * sortBits);
+  }
+
+  /** So the tests over all sample queries include it. Parities would take 900 bits. */
+  @Test
+  void manyCellsAreCountedByASort() {
+    Plan plan = SampleQuery.RATE_OF_MANY_GROUPS.compilePlan();
+    long sortBits =
+        new SortedCounts(12, 2 * plan.tabulation().getGroupCount()).estimateSentBitsPerLane();
+    assertThat(
+            new QueryCircuit(plan, 0)
+                .estimateDenseBitsPerPerson(new Chunk.Shape(2, true, Set.of())))
+        .isBetween(sortBits, sortBits + 200);
   }
 
   @Test

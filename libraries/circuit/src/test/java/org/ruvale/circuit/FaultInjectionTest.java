@@ -25,7 +25,8 @@ import org.ruvale.circuit.FaultInjector.Effect;
  * none. {@code -Druvale.faultCount} sets the trials of each effect.
  */
 class FaultInjectionTest {
-  private static final int TRIAL_COUNT = Integer.getInteger("ruvale.faultCount", 42);
+  private static final int TRIAL_COUNT =
+      Integer.getInteger("ruvale.faultCount", FaultScenario.COUNT);
   private static final int TIMEOUT_SECONDS = 20;
   private static final ClassLoader LOADER = new InstrumentingClassLoader();
   private static final Map<Integer, Reference> REFERENCES = new HashMap<>();

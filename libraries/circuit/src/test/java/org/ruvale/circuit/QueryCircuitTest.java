@@ -136,6 +136,41 @@ class QueryCircuitTest {
         .isEqualTo(ReferenceEvaluator.computeTotals(plan, buckets));
   }
 
+  /** For persons with one record, the count's planes are zeros, which leaves fewer keys. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void histogramsThatAreSortedEqualTheReference(int limit) {
+    var others =
+        new Plan.Variable(Plan.Aggregate.COUNT, TRUE, true, TRUE, TRUE, new Interval(0, 1_000));
+    Expression count = input(new Input.VariableValue(0), others.range());
+    List<Tabulation.Factor> bins =
+        List.of(
+            new Tabulation.Factor(clamp(count, new Interval(0, 1)), 2),
+            new Tabulation.Factor(clamp(getIndexValue(1, 6), new Interval(0, 4)), 5));
+    Plan plan =
+        TestPlans.createPlan(
+            new Plan.Index(
+                TestPlans.getColumn(2),
+                TestPlans.getColumn(0),
+                false,
+                limit,
+                List.of(TestPlans.getColumn(4), TestPlans.getColumn(6), TestPlans.getColumn(5))),
+            List.of(others),
+            new Tabulation(
+                TRUE,
+                List.of(
+                    new Tabulation.Factor(clamp(getIndexValue(0, 4), new Interval(0, 199)), 200),
+                    new Tabulation.Factor(clamp(getIndexValue(2, 5), new Interval(3, 4)), 5)),
+                List.of(
+                    new Tabulation.Histogram(bins, false),
+                    new Tabulation.ProductSum(count, TRUE),
+                    new Tabulation.Histogram(bins.reversed(), true))),
+            List.of());
+    List<TestBucket> buckets = generateBuckets(new Random(limit)).subList(0, 5);
+    assertThat(computeTotals(new InMemoryNetwork(), plan, buckets, false))
+        .isEqualTo(ReferenceEvaluator.computeTotals(plan, buckets));
+  }
+
   @Test
   void messageSizesDoNotDependOnValues() {
     for (int seed = 0; seed < 5; seed++) {

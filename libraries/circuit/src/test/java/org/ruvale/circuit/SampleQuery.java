@@ -33,6 +33,15 @@ enum SampleQuery {
         childhood: {value: age, bins: [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]}
       measure: {type: mean, value: age, min: 0, max: 90}
       """),
+  RATE_OF_MANY_GROUPS(
+      """
+      group_by:
+        sex: sex
+        decade: {value: age, bins: [0, 10, 20, 30, 40, 50, 60, 70, 80, 91]}
+        childhood: {value: age, bins: [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]}
+        stage: {value: age, bins: [18, 45, 91]}
+      measure: {type: rate, event: readmitted}
+      """),
   REGRESSION(
       """
       measure:

@@ -1,15 +1,14 @@
 package org.ruvale.circuit.tally;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.mpc.circuit.Bit;
+import org.ruvale.mpc.circuit.BitVector;
 import org.ruvale.query.expression.Interval;
 import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.plan.Tabulation.Factor;
@@ -56,11 +55,31 @@ final class HistogramBasis {
             .toArray();
   }
 
-  /** Returns the planes of a unit's code, least significant first. */
-  List<Bit> listCodePlanes(UnitFields fields, List<Bit> planes) {
-    return factors.reversed().stream()
-        .flatMap(factor -> fields.getValue(planes, factor.level()).bits().stream())
-        .toList();
+  /** Returns the planes of each factor of a unit's code, the most significant factor first. */
+  List<BitVector> listLevels(UnitFields fields, List<Bit> planes) {
+    return factors.stream().map(factor -> fields.getValue(planes, factor.level())).toList();
+  }
+
+  /** Returns the number of values in the range of the factor at {@code index}. */
+  int countLevels(int index) {
+    Interval range = factors.get(index).level().getRange();
+    return (int) (range.max() - range.min()) + 1;
+  }
+
+  /**
+   * Returns the parity counts of cell counts, both in the order of {@link #codes}, and 0 for code
+   * 0. It reverses the steps of {@link #invertCounts}.
+   */
+  long[] transformCounts(long[] cellCounts) {
+    long[] counts = cellCounts.clone();
+    addNeighbours(counts, 1, false);
+    counts[0] = 0;
+    for (int index = 1; index < codes.length; index++) {
+      int exponent = Integer.bitCount(codes[index]) - 1;
+      counts[index] = (exponent % 2 == 0 ? counts[index] : -counts[index]) << exponent;
+    }
+    addNeighbours(counts, 1, true);
+    return counts;
   }
 
   /** Returns the smallest {@code shift} that {@link #invertCounts} takes. */
@@ -76,29 +95,26 @@ final class HistogramBasis {
    * subsets gives M, and one over supersets gives the cells.
    */
   long[] invertCounts(long[] totals, int shift) {
-    Map<Integer, Integer> indexByCode = new HashMap<>();
     long[] counts = new long[codes.length];
     for (int index = 0; index < codes.length; index++) {
-      indexByCode.put(codes[index], index);
       counts[index] = index == 0 ? 0 : totals[totalIndexes[index]];
     }
-    subtractNeighbours(counts, indexByCode, true);
+    addNeighbours(counts, -1, true);
     counts[0] = totals[totalIndexes[0]] << shift;
     for (int index = 1; index < codes.length; index++) {
       int exponent = Integer.bitCount(codes[index]) - 1;
       counts[index] = (exponent % 2 == 0 ? counts[index] : -counts[index]) << (shift - exponent);
     }
-    subtractNeighbours(counts, indexByCode, false);
+    addNeighbours(counts, -1, false);
     return counts;
   }
 
-  private void subtractNeighbours(
-      long[] counts, Map<Integer, Integer> indexByCode, boolean subtractsSubsets) {
+  private void addNeighbours(long[] counts, int sign, boolean addsSubsets) {
     for (int bit = Integer.highestOneBit(codes[codes.length - 1]); bit != 0; bit >>= 1) {
       for (int index = 0; index < codes.length; index++) {
         if ((codes[index] & bit) != 0) {
-          int subset = requireNonNull(indexByCode.get(codes[index] ^ bit));
-          counts[subtractsSubsets ? index : subset] -= counts[subtractsSubsets ? subset : index];
+          int subset = Arrays.binarySearch(codes, codes[index] ^ bit);
+          counts[addsSubsets ? index : subset] += sign * counts[addsSubsets ? subset : index];
         }
       }
     }

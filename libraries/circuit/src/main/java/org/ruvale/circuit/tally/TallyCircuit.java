@@ -3,8 +3,10 @@ package org.ruvale.circuit.tally;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.ruvale.circuit.tally.SumBuilder.Contribution;
@@ -34,6 +36,7 @@ final class TallyCircuit {
   private record Counts(ParitySet set, int planeCount, int[] masks, int[] totals) {}
 
   private final List<Counts> counts = new ArrayList<>();
+  private final List<SortedHistogram> sorts = new ArrayList<>();
   private final SharedCircuit circuit;
   private final LaneSums sumProtocol;
   private final List<Contribution> contributions;
@@ -49,7 +52,9 @@ final class TallyCircuit {
         BitVector.generate(fields.getPlaneCount(), i -> usedPlanes.get(i) ? Bit.input() : Bit.ZERO)
             .bits();
     List<Bit> outputs = new ArrayList<>();
-    histograms.forEach(basis -> addHistogram(basis, fields, planes, outputs));
+    List<Bit> keyPlanes = new ArrayList<>();
+    histograms.forEach(basis -> addHistogram(basis, fields, planes, outputs, keyPlanes));
+    outputs.addAll(keyPlanes);
     SumBuilder.Sums sums = SumBuilder.buildSums(tabulation, fields, planes);
     outputs.addAll(sums.planes());
     this.circuit =
@@ -60,6 +65,7 @@ final class TallyCircuit {
 
   double estimateSentBitsPerUnit() {
     return counts.stream().map(Counts::set).mapToDouble(ParityCounter::estimateSentBits).sum()
+        + (double) sorts.stream().mapToLong(sort -> sort.protocol.estimateSentBitsPerLane()).sum()
         + circuit.getSentBitsPerLane()
         + sumProtocol.estimateSentBitsPerLane();
   }
@@ -67,6 +73,10 @@ final class TallyCircuit {
   /** {@link ParityCounter} bounds its own memory. The replay holds all received bytes. */
   long estimateMemoryBitsPerUnit() {
     return circuit.getMemoryBitsPerLane()
+        + sorts.stream()
+            .mapToLong(sort -> sort.protocol.estimateMemoryBitsPerLane())
+            .max()
+            .orElse(0)
         + sumProtocol.estimateMemoryBitsPerLane()
         + Math.round(estimateSentBitsPerUnit());
   }
@@ -97,12 +107,14 @@ final class TallyCircuit {
 
   /** Returns the self-tests of the protocols that {@link #addTotals} replays. */
   Set<SelfTest> listSelfTests() {
-    if (contributions.isEmpty()) {
-      return Set.of(SelfTest.COUNTS);
+    Set<SelfTest> tests = EnumSet.of(SelfTest.COUNTS);
+    if (!sorts.isEmpty()) {
+      tests.add(SelfTest.SORTED_COUNTS);
     }
-    return Set.of(
-        SelfTest.COUNTS,
-        sumProtocol instanceof SortedSums ? SelfTest.SORTED_SUMS : SelfTest.PRODUCT_SUMS);
+    if (!contributions.isEmpty()) {
+      tests.add(sumProtocol instanceof SortedSums ? SelfTest.SORTED_SUMS : SelfTest.PRODUCT_SUMS);
+    }
+    return tests;
   }
 
   /** A replay would read the same corrupt parameter again, so the parties compare them. */
@@ -115,6 +127,9 @@ final class TallyCircuit {
               count.set().computeHash(),
               Arrays.hashCode(count.masks()),
               Arrays.hashCode(count.totals()));
+    }
+    for (SortedHistogram sort : sorts) {
+      hash = 31 * hash + sort.computeParameterHash();
     }
     return hash;
   }
@@ -143,6 +158,11 @@ final class TallyCircuit {
         }
       }
     }
+    for (SortedHistogram sort : sorts) {
+      List<SharedPlane> key = planes.subList(0, sort.protocol.keyWidth());
+      sort.addCounts(sort.protocol.evaluate(party, dealer, key, wordCount, pool), totals);
+      planes = planes.subList(key.size(), planes.size());
+    }
     long[] sums = sumProtocol.evaluate(party, dealer, planes, wordCount, pool);
     for (Contribution term : contributions) {
       totals[term.totalIndex()] += term.coefficient() * sums[term.sumIndex()];
@@ -150,20 +170,36 @@ final class TallyCircuit {
     return totals;
   }
 
+  /**
+   * Appends the planes of {@link #counts} to {@code outputs}, and a sort's to {@code keyPlanes}.
+   */
   private void addHistogram(
-      HistogramBasis basis, UnitFields fields, List<Bit> planes, List<Bit> outputs) {
+      HistogramBasis basis,
+      UnitFields fields,
+      List<Bit> planes,
+      List<Bit> outputs,
+      List<Bit> keyPlanes) {
     Bit mask = fields.getMask(planes, basis.histogram);
     outputs.add(mask);
     counts.add(new Counts(ParitySet.SINGLE, 1, new int[] {1}, new int[] {basis.totalIndexes[0]}));
-    List<Bit> code = basis.listCodePlanes(fields, planes);
+    List<BitVector> levels = basis.listLevels(fields, planes);
+    List<Bit> code = levels.reversed().stream().flatMap(level -> level.bits().stream()).toList();
     int[] usedBits = IntStream.range(0, code.size()).filter(i -> code.get(i) != Bit.ZERO).toArray();
-    for (int bit : usedBits) {
-      outputs.add(basis.histogram.countsPersons() ? code.get(bit).and(mask) : code.get(bit));
-    }
     int usedMask = IntStream.of(usedBits).map(bit -> 1 << bit).sum();
-    if (usedMask != 0) {
-      int[] masks = IntStream.of(basis.codes).map(c -> Integer.compress(c, usedMask)).toArray();
-      counts.add(new Counts(new ParitySet(masks), usedBits.length, masks, basis.totalIndexes));
+    if (usedMask == 0) {
+      return;
+    }
+    Bit codeMask = basis.histogram.countsPersons() ? mask : Bit.ONE;
+    int[] masks = IntStream.of(basis.codes).map(c -> Integer.compress(c, usedMask)).toArray();
+    ParitySet set = new ParitySet(masks);
+    Optional<SortedHistogram.Keyed> sort =
+        SortedHistogram.planSort(basis, levels, ParityCounter.estimateSentBits(set));
+    if (sort.isPresent()) {
+      sorts.add(sort.get().histogram());
+      sort.get().keyPlanes().forEach(bit -> keyPlanes.add(bit.and(codeMask)));
+    } else {
+      counts.add(new Counts(set, usedBits.length, masks, basis.totalIndexes));
+      IntStream.of(usedBits).forEach(bit -> outputs.add(code.get(bit).and(codeMask)));
     }
   }
 }

@@ -32,6 +32,7 @@ import org.ruvale.mpc.sum.ParityCounter;
 import org.ruvale.mpc.sum.ParitySet;
 import org.ruvale.mpc.sum.ProductSums;
 import org.ruvale.mpc.sum.RingConversion;
+import org.ruvale.mpc.sum.SortedCounts;
 import org.ruvale.mpc.sum.SortedSums;
 
 /**
@@ -106,6 +107,13 @@ public enum SelfTest {
     @Override
     long runProtocol(Party party, PlanePool pool) {
       return sumLanes(party, new SortedSums(3, 7, List.of(2)), 5, 2, pool);
+    }
+  },
+
+  SORTED_COUNTS {
+    @Override
+    long runProtocol(Party party, PlanePool pool) {
+      return sumLanes(party, new SortedCounts(3, 7), 3, 2, pool);
     }
   },
 

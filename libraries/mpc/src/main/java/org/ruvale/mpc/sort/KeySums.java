@@ -11,6 +11,7 @@ import static org.ruvale.mpc.sort.SortParty.Role.LAST;
 import static org.ruvale.mpc.sort.SortParty.Role.MIDDLE;
 
 import com.google.common.collect.Lists;
+import java.util.Arrays;
 import java.util.List;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
@@ -24,7 +25,9 @@ public final class KeySums {
   /** Sentinels take at most a quarter of a block. */
   public static final int MAX_KEY_COUNT = 1 << (POSITION_WIDTH - 2);
 
-  private static final int MAX_BLOCK_SIZE = 1 << POSITION_WIDTH;
+  public static final int POSITION_MODULUS = 1 << POSITION_WIDTH;
+
+  private static final int MAX_BLOCK_SIZE = POSITION_MODULUS;
 
   /** What the three parties together send for an element. */
   private static final int BITS_PER_DIGIT = 15 * Short.SIZE;
@@ -57,7 +60,7 @@ public final class KeySums {
   public static long estimateSentBits(int keyWidth, int keyCount, int columnCount) {
     long bits =
         (long) BITS_PER_DIGIT * Math.ceilDiv(keyWidth, DIGIT_WIDTH)
-            + BITS_PER_POSITION
+            + (columnCount == 0 ? 0 : BITS_PER_POSITION)
             + (long) BITS_PER_COLUMN * columnCount;
     return bits * MAX_BLOCK_SIZE / (MAX_BLOCK_SIZE - keyCount) / Party.COUNT;
   }
@@ -69,6 +72,36 @@ public final class KeySums {
    * @param columns additive shares, which are zeros at the party before {@code firstParty}
    */
   public long[] sumColumns(List<SharedPlane> keyPlanes, List<long[]> columns) {
+    short[] positions = sortByKey(keyPlanes);
+    BlockShuffle shuffle = new BlockShuffle(party, length, blockSize);
+    positions = shuffle.shuffleShares(POSITIONS, positions);
+    long[] values = shuffle.shuffleShares(VALUES, joinColumns(columns));
+    if (!party.hasRole(MIDDLE)) {
+      computePrefixSums(values, pass.listByPosition(pass.openShares(positions)));
+    }
+    return subtractSentinels(shuffle.unshuffleShares(VALUES, values));
+  }
+
+  /**
+   * Returns shares modulo {@link #POSITION_MODULUS} of the sentinels' positions in their blocks, in
+   * (block, key) order. The shares are zeros at the party before {@code firstParty}.
+   */
+  public long[] locateSentinels(List<SharedPlane> keyPlanes) {
+    short[] positions = sortByKey(keyPlanes);
+    long[] shares = new long[length / blockSize * keyCount];
+    Arrays.setAll(
+        shares,
+        index -> positions[index / keyCount * blockSize + lanesPerBlock + index % keyCount]);
+    return shares;
+  }
+
+  /** Returns the lanes of key 0 that fill the last block. */
+  public int countFillingLanes() {
+    return length / blockSize * lanesPerBlock - laneCount;
+  }
+
+  /** Returns shares of each element's position after a stable sort of its block. */
+  private short[] sortByKey(List<SharedPlane> keyPlanes) {
     short[] positions = new short[length];
     for (int index = 0; index < length && party.hasRole(FIRST); index++) {
       positions[index] = (short) (index % blockSize);
@@ -82,13 +115,7 @@ public final class KeySums {
       shift += DIGIT_WIDTH;
     }
     clearDigits(positions);
-    BlockShuffle shuffle = new BlockShuffle(party, length, blockSize);
-    positions = shuffle.shuffleShares(POSITIONS, positions);
-    long[] values = shuffle.shuffleShares(VALUES, joinColumns(columns));
-    if (!party.hasRole(MIDDLE)) {
-      computePrefixSums(values, pass.listByPosition(pass.openShares(positions)));
-    }
-    return subtractSentinels(shuffle.unshuffleShares(VALUES, values));
+    return positions;
   }
 
   private void writeDigits(short[] positions, List<SharedPlane> digit, int shift) {

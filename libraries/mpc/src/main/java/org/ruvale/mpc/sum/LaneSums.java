@@ -6,7 +6,7 @@ import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
 
 /** A protocol from bit planes to additive shares modulo 2^64 of sums over their lanes. */
-public sealed interface LaneSums permits ProductSums, SortedSums {
+public sealed interface LaneSums permits ProductSums, SortedCounts, SortedSums {
   /** Returns the mean number of bits that a party sends for one lane. */
   long estimateSentBitsPerLane();
 

@@ -24,7 +24,7 @@ import org.ruvale.mpc.sort.KeySums;
 public record SortedSums(int keyWidth, int keyCount, List<Integer> columnWidths)
     implements LaneSums {
   private static final int LIMB_WIDTH = ProductSums.MAX_COLUMN_WIDTH;
-  private static final long SORT_MEMORY_BITS = 512;
+  static final long SORT_MEMORY_BITS = 512;
   private static final long MEMORY_BITS_PER_COLUMN = 6L * Long.SIZE;
 
   public SortedSums {
