@@ -114,19 +114,13 @@ public record Chunk(
    * @param matrixKeys the keys of {@code derived} that keep their planes
    */
   public Chunk keepPlanes(Map<Integer, Integer> planeCounts, Set<String> matrixKeys) {
+    Map<Integer, List<SharedPlane>> keptColumns = new TreeMap<>(columns);
+    keptColumns.replaceAll(
+        (index, planes) -> planes.subList(0, planeCounts.getOrDefault(index, 0)));
+    Map<String, List<SharedPlane>> keptMatrices = new TreeMap<>(derived);
+    keptMatrices.replaceAll((key, planes) -> matrixKeys.contains(key) ? planes : List.of());
     return new Chunk(
-        slotCount,
-        wordCount,
-        present,
-        hasEmptySlots,
-        live,
-        Map.copyOf(
-            Maps.transformEntries(
-                columns, (index, planes) -> planes.subList(0, planeCounts.getOrDefault(index, 0)))),
-        Map.copyOf(
-            Maps.transformEntries(
-                derived, (key, planes) -> matrixKeys.contains(key) ? planes : List.of())),
-        usedLanes);
+        slotCount, wordCount, present, hasEmptySlots, live, keptColumns, keptMatrices, usedLanes);
   }
 
   Chunk removeDerived(Collection<String> keys) {

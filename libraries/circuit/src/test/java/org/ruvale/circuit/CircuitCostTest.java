@@ -52,7 +52,7 @@ class CircuitCostTest {
         .isBetween(sortBits, 2 * sortBits);
   }
 
-  /** So the tests over all sample queries include it. Parities would take 900 bits. */
+  /** So the tests over all sample queries include it. Parities would take over 900 bits. */
   @Test
   void manyCellsAreCountedByASort() {
     Plan plan = SampleQuery.RATE_OF_MANY_GROUPS.compilePlan();
@@ -61,7 +61,7 @@ class CircuitCostTest {
     assertThat(
             new QueryCircuit(plan, 0)
                 .estimateDenseBitsPerPerson(new Chunk.Shape(2, true, Set.of())))
-        .isBetween(sortBits, sortBits + 200);
+        .isBetween(sortBits, 900L);
   }
 
   @Test

@@ -19,18 +19,21 @@ import org.ruvale.query.expression.Input;
 import org.ruvale.query.plan.Plan;
 
 /**
- * Chunks with the bucket shapes of the standard population. The columns of a selection give a
- * cohort of the requested size, and all other planes are random.
+ * Chunks with the bucket shapes of the standard or the EHR population. The columns of a selection
+ * give a cohort of the requested size, and all other planes are random.
  */
 final class BenchmarkChunks {
-  private static final int PERSON_COUNT = Integer.getInteger("persons", 18_000_000);
+  static final boolean IS_EHR = Boolean.getBoolean("ehr");
+
+  private static final int PERSON_COUNT =
+      Integer.getInteger("persons", IS_EHR ? 213_000 : 18_000_000);
   private static final int MAX_CHUNK_PERSONS = 1 << 20;
   private static final double[] MIDDLE_WEIGHTS = {
     1, .548, .3003, .1646, .0902, .0494, .0271, .0148
   };
 
   /** The sample has too few persons with more slots. */
-  private static final int MAX_SAMPLED_SLOT_COUNT = 64;
+  private static final int MAX_SAMPLED_SLOT_COUNT = IS_EHR ? 512 : 64;
 
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -40,7 +43,7 @@ final class BenchmarkChunks {
   List<Chunk> createChunks(
       Plan plan, NavigableMap<Integer, Double> sharesBySlotCount, boolean hasMatrices) {
     List<Chunk> chunks = new ArrayList<>();
-    countPersonsBySlotCount()
+    (IS_EHR ? countEhrPersonsBySlotCount() : countPersonsBySlotCount())
         .forEach((slotCount, personCount) -> {
           int chunkCount =
               (int) Math.ceil(personCount * Math.max(2, slotCount) / 2 / MAX_CHUNK_PERSONS);
@@ -114,6 +117,18 @@ final class BenchmarkChunks {
   /** Three equal shares are a valid sharing. The copy makes the memory traffic realistic. */
   private static SharedPlane sharePlane(long[] plane) {
     return new SharedPlane(plane, plane.clone());
+  }
+
+  /** Leaves out the few persons with 10,000 records or more. */
+  private static Map<Integer, Double> countEhrPersonsBySlotCount() {
+    Map<Integer, Double> counts = new TreeMap<>();
+    for (int records = 50; records < 500; records++) {
+      counts.merge(
+          Bucket.computeSlotCount(records),
+          PERSON_COUNT * Math.log10(1 + 1.0 / records),
+          Double::sum);
+    }
+    return counts;
   }
 
   /** Follows the generator's record counts and the layout's padding. */

@@ -46,8 +46,9 @@ import org.ruvale.verification.bench.StageMeter.Stage;
  * the dense classes, whose windows recur, have cached matrices.
  *
  * <p>An argument names a query file that replaces the load. Properties: {@code mix}, {@code
- * queries}, {@code warmUpQueries}, {@code persons}, {@code seed}, and {@code noStages} (true: no
- * stack walks, which take about 3% of the processor time).
+ * queries}, {@code warmUpQueries}, {@code persons}, {@code seed}, {@code ehr} (true: the EHR
+ * population), and {@code noStages} (true: no stack walks, which take about 3% of the processor
+ * time).
  */
 public final class CircuitBenchmark {
   private static final int QUERY_COUNT = Integer.getInteger("queries", 100);

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.averagingInt;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
+import static org.ruvale.verification.bench.BenchmarkChunks.IS_EHR;
 
 import java.util.Arrays;
 import java.util.Collection;
@@ -22,13 +23,18 @@ import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.simulation.PlaintextRecord;
 import org.ruvale.synthetic.Encounter;
 import org.ruvale.synthetic.Population;
+import org.ruvale.synthetic.PopulationProfile;
 
 /** Generated persons, from whom the size of a query's cohort in each bucket is estimated. */
 final class CohortSample {
-  private static final int PERSON_COUNT = 100_000;
+  private static final int PERSON_COUNT = IS_EHR ? 2_000 : 100_000;
 
   private final Collection<List<PlaintextRecord>> persons =
-      new Population(PERSON_COUNT, 31, Population.DEFAULT_SITES)
+      new Population(
+              PERSON_COUNT,
+              31,
+              Population.DEFAULT_SITES,
+              IS_EHR ? PopulationProfile.EHR : PopulationProfile.STANDARD)
           .streamRecords()
           .collect(
               groupingBy(
