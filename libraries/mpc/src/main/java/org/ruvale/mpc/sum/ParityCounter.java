@@ -26,7 +26,7 @@ public record ParityCounter(Party party, int dealer, PlanePool pool) {
   private static final int MAX_PARITY_WORDS_PER_PASS = 1 << 23;
 
   /** Converting a word to the ring costs 512 bytes, so a round is worth about this many words. */
-  private static final int WORDS_PER_ROUND = 512;
+  private static final int WORDS_PER_ROUND = 256;
 
   /** From this many counts on, adding the bits inside a word is worth its six rounds. */
   private static final int MIN_COUNTS_TO_FOLD_BITS = 64;
