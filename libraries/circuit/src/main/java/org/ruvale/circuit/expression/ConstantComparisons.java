@@ -4,15 +4,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
 
 /** Comparisons of a secret value with public constants, arranged so that they share gates. */
 final class ConstantComparisons {
-  /** Each run of a bound takes a round, and {@link BitVector#lessThan} takes six for 21 bits. */
-  private static final int MAX_RUN_COUNT = 7;
-
   private ConstantComparisons() {}
 
   /**
@@ -21,10 +17,6 @@ final class ConstantComparisons {
    */
   static Bit lessThan(BitVector value, BitVector bound) {
     int width = Math.max(value.getWidth(), bound.getWidth());
-    if (IntStream.range(0, width).filter(i -> bound.getBit(i) != bound.getBit(i + 1)).count()
-        > MAX_RUN_COUNT) {
-      return value.lessThan(bound);
-    }
     BitVector inverted = value.resize(width).map(Bit::not);
     Bit less = Bit.ZERO;
     for (int start = 0, end = 0; start < width; start = end) {
