@@ -98,6 +98,20 @@ What still grows with the network: an owner transposes and counts each of its ch
 That is linear in the number of triples up to about 128. The row counters are cached by the set of slices, so leases mostly miss that cache.
 An owner's staging buffers, for one site and lease at a time, are outside `query_memory_percent`.
 
+### Owners by row count
+
+An owner first had at most 1.25 times the mean number of *sites*. Now it has about 1.1 times the mean number of rows. Calculated for sites whose sizes
+fall from 10 to 1, as medians of 40 hash functions, in multiples of the mean owner's rows:
+
+| sites, owners | busiest owner: by sites → by rows | rows that move when an owner is lost |
+|---|---|---|
+| 17, 2 | 1.30 → 1.09 | 0.97 → 0.98 |
+| 100, 20 | 1.96 → 1.16 | 1.0 → 3.2 |
+| 200, 48 | 2.33 → 1.20 | 1.1 → 5.5 |
+
+Every query waits for its busiest owner, while moved rows cost one more fetch of the columns that were cached. Owners of fixed row ranges would balance as well and
+move less, for four times the calls to sites at 420M records. They are needed only once a site has more rows than the mean owner, and were not built.
+
 ## On real processes
 
 One run on a busy machine, with 4 triples, `gateway.shard_count=4`, 60,000 persons at 4 sites and `batch_slot_count` 4,096. The standard load ran at 1 query/s during ingest.
@@ -111,7 +125,7 @@ In the order of their expected effect. Nothing has run on separate machines.
 1. **Measure.** Shaped links on one machine first, with `gateway.shard_count`. The simulation has no caches, so the cost of warming the second homes is unknown, and so is
    how far the rates drift when rounds dominate.
 2. **Standby shares.** Every lease still evaluates all rows of a replaced site, and every worker stores them. Evaluate them in the row owner's triple, and forward the result like a site's.
-3. **Owners of row ranges.** An owner has whole sites, so the largest site bounds the fetch. `ColumnRange` needs an end, and `SliceRows` a range of chunks.
+3. **Owners of row ranges.** An owner has whole sites, so the largest site bounds the fetch, though not at the sizes above. `ColumnRange` needs an end, and `SliceRows` a range of chunks.
 4. **Warm a new epoch or a merged segment** at both homes. A warm-up fills only those of a triple's home tasks that it gets.
 5. **Task costs.** All tasks count as equal, which leaves a query's busiest triple about 1.4 times the mean at 20 triples. Workers could report each task's size in coarse steps, which is a decision on what gateways may learn.
 6. **Links.** The leader of a triple [orders memory and batches](one-queue.md), and throttles deferred ones. The party links have no priorities of their own.

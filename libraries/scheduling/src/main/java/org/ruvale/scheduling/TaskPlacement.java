@@ -4,16 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The two home triples of each task, by rendezvous hash. Adding or removing a triple changes only
@@ -28,8 +28,8 @@ public final class TaskPlacement {
 
   private static final int HOME_COUNT = 2;
 
-  /** A row owner has at most this many times the mean number of sites, rounded up. */
-  private static final double MAX_SITE_COUNT_RATIO = 1.25;
+  /** A row owner has at most this many times the mean number of rows, if the sites allow it. */
+  private static final double MAX_ROW_COUNT_RATIO = 1.1;
 
   private final List<String> triples;
   private final List<List<String>> homesByTask;
@@ -50,22 +50,35 @@ public final class TaskPlacement {
   }
 
   /**
-   * Returns for each site position the one of {@code owners} that fetches the site's rows. It is
-   * the highest in the site's rendezvous order that has room for another site.
+   * Returns for each site the one of {@code owners} that fetches its rows. The largest site chooses
+   * first, and takes the highest owner in its rendezvous order that has room, or else the emptiest.
    */
-  public static List<String> assignSites(int siteCount, List<String> owners) {
-    double maxSiteCount = Math.ceil(MAX_SITE_COUNT_RATIO * siteCount / owners.size());
-    Multiset<String> siteCounts = HashMultiset.create();
-    List<String> ownerBySite = new ArrayList<>();
-    for (int site = 0; site < siteCount; site++) {
-      ownerBySite.add(
-          owners.stream()
-              .filter(owner -> siteCounts.count(owner) < maxSiteCount)
-              .max(compareScores(TASK_COUNT + site))
-              .orElseThrow());
-      siteCounts.add(ownerBySite.getLast());
-    }
-    return ownerBySite;
+  public static List<String> assignSites(List<Long> rowCounts, List<String> owners) {
+    long[] weights = rowCounts.stream().mapToLong(TaskPlacement::roundRowCount).toArray();
+    double maxLoad = MAX_ROW_COUNT_RATIO * LongStream.of(weights).sum() / owners.size();
+    Map<String, Long> loads = new HashMap<>();
+    String[] ownerBySite = new String[weights.length];
+    IntStream.range(0, weights.length)
+        .boxed()
+        .sorted(comparingLong(site -> -weights[site]))
+        .forEachOrdered(site -> {
+          ownerBySite[site] =
+              owners.stream()
+                  .filter(owner -> loads.getOrDefault(owner, 0L) + weights[site] <= maxLoad)
+                  .max(compareScores(TASK_COUNT + site))
+                  .orElseGet(() ->
+                      Collections.min(
+                          owners,
+                          comparingLong((String owner) -> loads.getOrDefault(owner, 0L))
+                              .thenComparing(compareScores(TASK_COUNT + site))));
+          loads.merge(ownerBySite[site], weights[site], Long::sum);
+        });
+    return List.of(ownerBySite);
+  }
+
+  /** Keeps three significant bits, so that a batch rarely changes an owner. */
+  private static long roundRowCount(long rowCount) {
+    return rowCount & -Math.max(1, Long.highestOneBit(rowCount) >> 2);
   }
 
   public List<String> getTriples() {

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TaskPlacementTest {
@@ -56,12 +60,33 @@ class TaskPlacementTest {
   @Test
   void sitesAreSpreadAndMostlyKeepTheirOwnerWhenAnotherIsLost() {
     List<String> names = listNames(20);
-    List<String> before = TaskPlacement.assignSites(100, names);
-    List<String> after = TaskPlacement.assignSites(100, names.subList(1, 20));
+    List<Long> rowCounts = Collections.nCopies(100, 4_200_000L);
+    List<String> before = TaskPlacement.assignSites(rowCounts, names);
+    List<String> after = TaskPlacement.assignSites(rowCounts, names.subList(1, 20));
 
     assertThat(HashMultiset.create(before).entrySet()).allMatch(owner -> owner.getCount() <= 7);
     assertThat(IntStream.range(0, 100).filter(site -> !before.get(site).equals(after.get(site))))
         .hasSizeLessThan(14);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"17, 2", "100, 20", "200, 48"})
+  void ownersOfUnevenSitesGetSimilarRowCounts(int siteCount, int ownerCount) {
+    List<Long> rowCounts =
+        IntStream.range(0, siteCount)
+            .mapToObj(site -> Math.round(1e6 * Math.pow(10, (double) site / siteCount)))
+            .toList();
+    List<String> names = listNames(ownerCount);
+    List<String> owners = TaskPlacement.assignSites(rowCounts, names);
+
+    long[] loads = new long[ownerCount];
+    for (int site = 0; site < siteCount; site++) {
+      loads[names.indexOf(owners.get(site))] += rowCounts.get(site);
+    }
+    LongSummaryStatistics statistics = LongStream.of(loads).summaryStatistics();
+    assertThat(statistics.getMax() / statistics.getAverage()).isLessThan(1.25);
+    assertThat(TaskPlacement.assignSites(rowCounts.stream().map(x -> x + 10).toList(), names))
+        .isEqualTo(owners);
   }
 
   private static List<String> listNames(int count) {

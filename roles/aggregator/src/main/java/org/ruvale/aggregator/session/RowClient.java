@@ -17,7 +17,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.engine.LoadedQuery;
 import org.ruvale.engine.column.Column;
@@ -34,6 +33,7 @@ import org.ruvale.wire.AggregatorRowServiceGrpc;
 import org.ruvale.wire.AggregatorSliceRowsKey;
 import org.ruvale.wire.AggregatorStagedHeader;
 import org.ruvale.wire.AggregatorUnknownRows;
+import org.ruvale.wire.ControlEpoch;
 import org.ruvale.wire.ControlWatermark;
 
 /**
@@ -53,18 +53,20 @@ public record RowClient(NodeContext context) {
 
   /** Returns the sites of each owner. Without {@code owners}, this worker has all. */
   Map<NodeDescriptor, List<ControlWatermark>> groupSites(
-      List<ControlWatermark> sites, List<NodeDescriptor> owners) {
+      ControlEpoch epoch, List<ControlWatermark> sites, List<NodeDescriptor> owners) {
     if (owners.isEmpty()) {
       return Map.of(context.self(), sites);
     }
-    NetworkConfig network = context.network();
+    // All sites of the epoch count, so that a query of some sites finds their owners' caches.
+    List<String> epochSites = Lists.transform(epoch.getWatermarksList(), ControlWatermark::getSite);
     List<String> names = Lists.transform(owners, NodeDescriptor::name);
-    List<String> ownerBySite = TaskPlacement.assignSites(network.sites().size(), names);
+    List<String> ownerBySite =
+        TaskPlacement.assignSites(
+            Lists.transform(epoch.getWatermarksList(), ControlWatermark::getRowCount), names);
     return sites.stream()
         .collect(
             groupingBy(site ->
-                owners.get(
-                    names.indexOf(ownerBySite.get(network.getSitePosition(site.getSite()))))));
+                owners.get(names.indexOf(ownerBySite.get(epochSites.indexOf(site.getSite()))))));
   }
 
   /**

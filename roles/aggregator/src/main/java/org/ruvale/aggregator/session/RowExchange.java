@@ -34,7 +34,7 @@ record RowExchange(
     Map<ControlWatermark, CompletableFuture<SiteContribution>> ownSites = new HashMap<>();
     List<CompletableFuture<List<ForwardedSite>>> forwarded = new ArrayList<>();
     client
-        .groupSites(sites, columns.isEmpty() ? List.of() : owners)
+        .groupSites(leased.query().epoch(), sites, columns.isEmpty() ? List.of() : owners)
         .forEach((owner, ownedSites) -> {
           if (owner.name().equals(session.worker().name())) {
             fetches
