@@ -22,11 +22,13 @@ import org.ruvale.circuit.FaultInjector.Effect;
 
 /**
  * A fault in a random method of {@code org.ruvale.mpc}, at one party, gives the correct output or
- * none. {@code -Druvale.faultCount} sets the trials of each effect.
+ * none. {@code -Druvale.faultCount} sets the trials of each effect, and {@code -Druvale.faultSites}
+ * is a regular expression that limits the methods, as {@code Class.method#0}.
  */
 class FaultInjectionTest {
   private static final int TRIAL_COUNT =
       Integer.getInteger("ruvale.faultCount", FaultScenario.COUNT);
+  private static final String SITE_PATTERN = System.getProperty("ruvale.faultSites", ".*");
   private static final int TIMEOUT_SECONDS = 20;
   private static final ClassLoader LOADER = new InstrumentingClassLoader();
   private static final Map<Integer, Reference> REFERENCES = new HashMap<>();
@@ -54,6 +56,9 @@ class FaultInjectionTest {
     List<String> misses = new ArrayList<>();
     for (int trial = 0; trial < TRIAL_COUNT; trial++) {
       Reference reference = getReference(trial % FaultScenario.COUNT);
+      if (reference.callCounts().isEmpty()) {
+        continue;
+      }
       var site = reference.callCounts().get(random.nextInt(reference.callCounts().size()));
       int call = random.nextInt(site.getValue());
       Outcome outcome =
@@ -103,6 +108,7 @@ class FaultInjectionTest {
       long[] output = scenario.apply(-1, null);
       var counter = new FaultInjector(Effect.NONE, "", 0, 0);
       assertThat(scenario.apply(faultyParty, counter)).isEqualTo(output);
+      counter.callCountsBySite.keySet().removeIf(site -> !site.matches(SITE_PATTERN));
       REFERENCES.put(
           index,
           new Reference(

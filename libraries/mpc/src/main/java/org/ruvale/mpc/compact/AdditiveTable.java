@@ -1,11 +1,14 @@
 package org.ruvale.mpc.compact;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.RowDigests;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.mpc.party.Syndrome;
 
 /**
  * A table as 3-of-3 XOR shares, which products have before they are reshared. They are not uniform,
@@ -40,48 +43,32 @@ public record AdditiveTable(
     return rowCounts.get(planeIndex) * wordCount;
   }
 
-  /** Returns zero if the rows match {@link #parityRow}. */
-  long computeParityError() {
-    long error = RowDigests.digestRow(parityRow, 0, wordCount);
-    for (int index = 0; index < planes.size(); index++) {
-      for (long digest :
-          RowDigests.digestRows(planes.get(index), rowCounts.get(index), wordCount)) {
-        error ^= digest;
-      }
-    }
-    return error;
-  }
-
-  /** Returns a copy whose planes are from {@code pool}. */
-  AdditiveTable copyPlanes(PlanePool pool) {
-    List<long[]> copies = new ArrayList<>();
-    for (long[] plane : planes) {
-      int length = countPlaneWords(copies.size());
-      copies.add(pool.allocate(length));
-      System.arraycopy(plane, 0, copies.getLast(), 0, length);
-    }
-    return new AdditiveTable(wordCount, rowCounts, copies, parityRow);
-  }
-
-  /** Checks that the planes did not change before they were consumed, and releases them. */
-  void releasePlanes(Party party, PlanePool pool) {
-    party.getSyndrome().addLocalError(computeParityError());
-    planes.forEach(pool::release);
+  /** Returns the digests of all rows, and checks them against {@link #parityRow}. */
+  long[] digestAndCheckRows(Syndrome syndrome) {
+    long[] digests =
+        IntStream.range(0, planes.size())
+            .mapToObj(i -> RowDigests.digestRows(planes.get(i), rowCounts.get(i), wordCount))
+            .flatMapToLong(Arrays::stream)
+            .toArray();
+    long parityDigest = RowDigests.digestRow(parityRow, 0, wordCount);
+    syndrome.addLocalError(Arrays.stream(digests).reduce(parityDigest, (x, y) -> x ^ y));
+    return digests;
   }
 
   private PlaneTable sendPlanes(Party party, PlanePool pool) {
+    long[] digests = digestAndCheckRows(party.getSyndrome());
     List<SharedPlane> results = new ArrayList<>();
+    int row = 0;
     for (long[] plane : planes) {
-      int length = countPlaneWords(results.size());
-      results.add(SharedPlane.allocate(length));
+      int rowCount = rowCounts.get(results.size());
+      results.add(SharedPlane.allocate(rowCount * wordCount));
       long[] share = results.getLast().getCommonShare(party.getReshareTarget());
-      party.sendRerandomized(plane, share, length);
-      party
-          .getSyndrome()
-          .addZeroShare(
-              RowDigests.digestRow(plane, 0, length) ^ RowDigests.digestRow(share, 0, length));
+      party.sendRerandomized(plane, share, share.length);
+      pool.release(plane);
+      for (long digest : RowDigests.digestRows(share, rowCount, wordCount)) {
+        party.getSyndrome().addZeroShare(digest ^ digests[row++]);
+      }
     }
-    releasePlanes(party, pool);
     return PlaneTable.fromPlanes(wordCount, rowCounts, results);
   }
 }

@@ -18,7 +18,8 @@ import org.ruvale.mpc.party.Syndrome;
  * The local step of a {@link FirstMemberCompaction}: additive shares of the selected lanes.
  *
  * <p>It is linear in the rows. So the XOR of all input rows, extracted as one more row, must give
- * the XOR of all output rows. The holders compare the rows and the selectors that were read.
+ * the XOR of all output rows, which their consumer checks. The holders compare the rows and the
+ * selectors that were read.
  */
 final class Extraction {
   /** A tile of four rows' two shares stays in the first-level cache for all rounds. */
@@ -90,9 +91,7 @@ final class Extraction {
     pool.release(stripes);
     pool.release(parity);
     selectors.forEach(this::releaseSelector);
-    var result = new AdditiveTable(outputWordCount, rowCounts, outputs, parityRow);
-    syndrome.addLocalError(result.computeParityError());
-    return result;
+    return new AdditiveTable(outputWordCount, rowCounts, outputs, parityRow);
   }
 
   /** The parity row is the last, so each of its tiles is complete before it is read. */

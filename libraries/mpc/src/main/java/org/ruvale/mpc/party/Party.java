@@ -62,8 +62,19 @@ public final class Party {
    * @throws CorruptShareException on all three parties, if a check failed on any
    */
   public void verify() {
+    verifyWhile(() -> {});
+  }
+
+  /**
+   * Like {@link #verify}, but its first round is that of the preceding sends.
+   *
+   * @param receiveMessages receives those. Its checks belong to the next verification
+   */
+  public void verifyWhile(Runnable receiveMessages) {
     flush();
-    if (syndrome.isPending() && !ZeroTest.isXorZero(this, syndrome.takeShares(index))) {
+    if (!syndrome.isPending()) {
+      receiveMessages.run();
+    } else if (!ZeroTest.isXorZero(this, syndrome.takeShares(index), receiveMessages)) {
       throw new CorruptShareException("the syndrome of the fault checks is not zero");
     }
   }

@@ -18,11 +18,12 @@ public final class ZeroTest {
   private ZeroTest() {}
 
   /** Returns whether the XOR of the three parties' {@code shares} is zero, in two rounds. */
-  static boolean isXorZero(Party party, long[] shares) {
+  static boolean isXorZero(Party party, long[] shares, Runnable receiveEarlierMessages) {
     SharedPlane plane = SharedPlane.allocate(shares.length);
     Peer target = party.getReshareTarget();
     party.sendRerandomized(shares, plane.getCommonShare(target), shares.length);
     party.flush();
+    receiveEarlierMessages.run();
     party.receiveRerandomized(plane.getCommonShare(target.getOpposite()), shares.length);
 
     sendTags(party, plane, shares.length);
