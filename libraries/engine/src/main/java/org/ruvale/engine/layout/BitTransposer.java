@@ -1,6 +1,7 @@
 package org.ruvale.engine.layout;
 
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -29,6 +30,18 @@ final class BitTransposer {
             .intoArray(bytes, row);
       }
     }
+  }
+
+  /** Returns the sum of the first {@code length} unsigned bytes, a multiple of 64 up to 2^23. */
+  static int sumBytes(byte[] bytes, int length) {
+    IntVector sums = ByteVector.zero(SPECIES).reinterpretAsInts();
+    for (int row = 0; row < length; row += LANE_COUNT) {
+      IntVector rows = ByteVector.fromArray(SPECIES, bytes, row).reinterpretAsInts();
+      IntVector pairs =
+          rows.and(0x00ff_00ff).add(rows.lanewise(VectorOperators.LSHR, 8).and(0x00ff_00ff));
+      sums = sums.add(pairs.and(0xffff)).add(pairs.lanewise(VectorOperators.LSHR, 16));
+    }
+    return sums.reduceLanes(VectorOperators.ADD);
   }
 
   /** Writes bit {@code bit} of the first {@code length} bytes, a multiple of 64, to a plane. */

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.SharedArrayPool;
+import org.ruvale.mpc.party.CorruptShareException;
 
 /** The first pass of a {@link Permutation}: from chunks of site rows into staging buffers. */
 final class FirstPass {
@@ -22,14 +23,11 @@ final class FirstPass {
   private FirstPass() {}
 
   /**
-   * Returns for each index one staging buffer for each group of eight planes, and counts the set
-   * bits of {@code chunks} in {@code bitCounts}. It runs in parallel.
+   * Returns for each index one staging buffer for each group of eight planes, and adds the staged
+   * bytes to {@code check}. It runs in parallel.
    */
   static List<byte[][]> stageChunks(
-      List<StagingIndex> indexes,
-      List<SourceChunk> chunks,
-      int planeCount,
-      BitCountCheck bitCounts) {
+      List<StagingIndex> indexes, List<SourceChunk> chunks, int planeCount, ByteSumCheck check) {
     int groupCount = Math.ceilDiv(planeCount, Byte.SIZE);
     List<byte[][]> buffers =
         indexes.parallelStream()
@@ -40,9 +38,8 @@ final class FirstPass {
             .toList();
     Lists.partition(chunks, CHUNKS_PER_TASK).parallelStream()
         .forEach(taskChunks -> {
-          taskChunks.forEach(bitCounts::addSourceChunk);
           for (int group = 0; group < groupCount; group++) {
-            stageGroup(taskChunks, group, indexes, buffers);
+            check.addSum(group, stageGroup(taskChunks, group, indexes, buffers));
           }
         });
     return buffers;
@@ -58,11 +55,16 @@ final class FirstPass {
     return buffer;
   }
 
-  /** Visits each index once for all chunks, whose rows are adjacent in it and in its buffer. */
-  private static void stageGroup(
+  /**
+   * Visits each index once for all chunks, whose rows are adjacent in it and in its buffer. Returns
+   * the sum of the staged bytes.
+   */
+  private static long stageGroup(
       List<SourceChunk> chunks, int group, List<StagingIndex> indexes, List<byte[][]> buffers) {
     List<SourceChunk> denseChunks = new ArrayList<>();
     List<byte[]> chunkBytes = new ArrayList<>();
+    long transposedSum = 0;
+    long stagedSum = 0;
     for (SourceChunk chunk : chunks) {
       int rowCount = 0;
       for (StagingIndex index : indexes) {
@@ -74,25 +76,37 @@ final class FirstPass {
       List<PlaneView> planes = Lists.partition(chunk.planes(), Byte.SIZE).get(group);
       if (rowCount >= SPARSE_ROW_COUNT) {
         denseChunks.add(chunk);
+        transposedSum += ByteSumCheck.sumBytes(planes);
         chunkBytes.add(allocateZeros(SourceChunks.CHUNK_ROWS));
         for (int bit = 0; bit < planes.size(); bit++) {
           BitTransposer.insertPlane(planes.get(bit), bit, chunkBytes.getLast());
         }
       } else {
         for (int i = 0; i < indexes.size(); i++) {
-          indexes.get(i).stageBits(chunk.site(), chunk.chunkIndex(), planes, buffers.get(i)[group]);
+          stagedSum +=
+              indexes
+                  .get(i)
+                  .stageBits(chunk.site(), chunk.chunkIndex(), planes, buffers.get(i)[group]);
         }
       }
     }
     for (int i = 0; i < indexes.size(); i++) {
       for (int dense = 0; dense < denseChunks.size(); dense++) {
         SourceChunk chunk = denseChunks.get(dense);
-        indexes
-            .get(i)
-            .stageBytes(
-                chunk.site(), chunk.chunkIndex(), chunkBytes.get(dense), buffers.get(i)[group]);
+        stagedSum +=
+            indexes
+                .get(i)
+                .stageBytes(
+                    chunk.site(), chunk.chunkIndex(), chunkBytes.get(dense), buffers.get(i)[group]);
       }
     }
-    chunkBytes.forEach(BUFFERS::release);
+    for (byte[] bytes : chunkBytes) {
+      transposedSum -= BitTransposer.sumBytes(bytes, SourceChunks.CHUNK_ROWS);
+      BUFFERS.release(bytes);
+    }
+    if (transposedSum != 0) {
+      throw new CorruptShareException("a chunk's bytes differ from its planes");
+    }
+    return stagedSum;
   }
 }

@@ -1,25 +1,24 @@
 package org.ruvale.engine.layout;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.node.Failpoints;
 
 /**
  * Moves bit planes from row order into the slots of some slices. Eight planes travel together as
- * one byte for each row, since a pass costs the same for a byte as for a bit. Each plane must keep
- * its number of set bits, which detects a hardware or compiler fault.
+ * one byte for each row, since a pass costs the same for a byte as for a bit. The bytes must keep
+ * their sum, which detects a hardware or compiler fault.
  */
 public final class Permutation {
   private final int planeCount;
-  private final BitCountCheck bitCounts;
+  private final ByteSumCheck check;
+  private final AtomicInteger remainingSliceCount;
 
   /** For each index of the slices, one staging buffer for each group of eight planes. */
   private final Map<StagingIndex, byte[][]> stagingBuffers = new ConcurrentHashMap<>();
@@ -34,16 +33,12 @@ public final class Permutation {
   public Permutation(
       List<Slice> slices, List<SourceChunk> chunks, List<StagedRows> staged, int planeCount) {
     this.planeCount = planeCount;
-    Set<Integer> sites = chunks.stream().map(SourceChunk::site).collect(toSet());
-    bitCounts =
-        new BitCountCheck(
-            planeCount,
-            slices.size(),
-            Maps.toMap(sites, site -> RowCounters.loadCounters(slices, site)));
+    check = new ByteSumCheck(planeCount);
+    remainingSliceCount = new AtomicInteger(slices.size());
     List<StagingIndex> indexes = Slice.listStagingIndexes(slices);
-    List<byte[][]> buffers = FirstPass.stageChunks(indexes, chunks, planeCount, bitCounts);
+    List<byte[][]> buffers = FirstPass.stageChunks(indexes, chunks, planeCount, check);
     staged.parallelStream().forEach(rows -> rows.fillBuffers(indexes, buffers));
-    staged.forEach(rows -> bitCounts.addSourceCounts(rows.bitCounts()));
+    staged.forEach(rows -> check.addPlanes(rows.bitCounts(), 1));
     for (int i = 0; i < indexes.size(); i++) {
       stagingBuffers.put(indexes.get(i), buffers.get(i));
     }
@@ -65,7 +60,11 @@ public final class Permutation {
       }
     }
     planes.stream().limit(1).forEach(x -> Failpoints.corruptBit("aggregator.permuted-plane", x));
-    bitCounts.subtractSlice(planes);
+    check.addPlanes(
+        planes.stream().map(x -> new PlaneView(x, 0, x.length).countBits()).toList(), -1);
+    if (remainingSliceCount.decrementAndGet() == 0) {
+      check.verifySums();
+    }
     return planes;
   }
 }

@@ -29,7 +29,8 @@ public final class PermutationWarmUp {
         BitTransposer.insertPlane(
             new PlaneView(planes.get(bit), 0, CHUNK_ROWS / Long.SIZE), bit, chunkBytes);
       }
-      index.stageBytes(0, 0, chunkBytes, staging);
+      var _ = index.stageBytes(0, 0, chunkBytes, staging);
+      var _ = BitTransposer.sumBytes(chunkBytes, CHUNK_ROWS);
       index.gatherPlanes(staging, planes);
     }
   }

@@ -5,4 +5,12 @@ public record PlaneView(long[] words, int offset, int wordCount) {
   int getBit(int row) {
     return (int) (words[offset + row / Long.SIZE] >>> row) & 1;
   }
+
+  long countBits() {
+    long bitCount = 0;
+    for (int word = offset; word < offset + wordCount; word++) {
+      bitCount += Long.bitCount(words[word]);
+    }
+    return bitCount;
+  }
 }

@@ -1,14 +1,14 @@
 package org.ruvale.engine.layout;
 
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * One site's rows of some slices after the permutation's first pass, which the site's row owner has
  * run. So the worker that has the slices touches no other row.
  *
  * @param words plane after plane; each has the rows of all staging indexes in turn
- * @param bitCounts for each plane its set bits, counted before that pass
+ * @param bitCounts for each plane its set bits, so that the permutation's check covers the transfer
  */
 public record StagedRows(int site, long[] words, List<Long> bitCounts) {
   /**
@@ -18,9 +18,8 @@ public record StagedRows(int site, long[] words, List<Long> bitCounts) {
   public static StagedRows stageRows(
       int site, List<SliceRows> slices, List<SourceChunk> chunks, int planeCount) {
     List<StagingIndex> indexes = slices.stream().flatMap(x -> x.getIndexes().stream()).toList();
-    var bitCounts =
-        new BitCountCheck(planeCount, 0, Map.of(site, List.of(new RowCounters(indexes, site))));
-    List<byte[][]> buffers = FirstPass.stageChunks(indexes, chunks, planeCount, bitCounts);
+    var check = new ByteSumCheck(planeCount);
+    List<byte[][]> buffers = FirstPass.stageChunks(indexes, chunks, planeCount, check);
     int wordCount =
         Math.ceilDiv(indexes.stream().mapToInt(x -> x.countRows(site)).sum(), Long.SIZE);
     long[] words = new long[planeCount * wordCount];
@@ -38,7 +37,13 @@ public record StagedRows(int site, long[] words, List<Long> bitCounts) {
       }
       FirstPass.releaseBuffer(bytes);
     }
-    return new StagedRows(site, words, bitCounts.listSourceCounts());
+    List<Long> bitCounts =
+        IntStream.range(0, planeCount)
+            .mapToObj(plane -> new PlaneView(words, plane * wordCount, wordCount).countBits())
+            .toList();
+    check.addPlanes(bitCounts, -1);
+    check.verifySums();
+    return new StagedRows(site, words, bitCounts);
   }
 
   /** Copies the rows into the site's range of the staging buffers of {@code indexes}. */

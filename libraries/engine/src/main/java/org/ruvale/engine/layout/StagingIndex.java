@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.ruvale.mpc.party.CorruptShareException;
 
 /**
  * The two-pass permutation that fills a range of a plane's positions. The first pass visits each
@@ -24,6 +26,9 @@ final class StagingIndex {
 
   /** For each staging element, its row within its chunk. */
   private final char[] chunkRows;
+
+  /** For each chunk, the sum of its {@link #chunkRows}. */
+  private final int[] rowSums;
 
   /**
    * For each position, its staging element. Padding names one further element, which stays zero.
@@ -61,6 +66,7 @@ final class StagingIndex {
         chunkRows[element] = (char) (rowNumbers[position] % SourceChunks.CHUNK_ROWS);
       }
     }
+    rowSums = sumAllRows();
   }
 
   /**
@@ -76,6 +82,7 @@ final class StagingIndex {
     }
     chunkRows = new char[stagingOffsets[stagingOffsets.length - 1]];
     buffer.asCharBuffer().get(chunkRows);
+    rowSums = sumAllRows();
     firstWord = 0;
     stagingIndexes = new int[0];
   }
@@ -105,10 +112,6 @@ final class StagingIndex {
         : stagingOffsets[chunks.findChunkNumber(site, 0) + chunkCount] - getStagingOffset(site);
   }
 
-  int countChunks(int site) {
-    return chunks.countChunks(site);
-  }
-
   int getStagingLength() {
     return chunkRows.length + 1;
   }
@@ -119,50 +122,69 @@ final class StagingIndex {
   }
 
   /**
-   * Adds 1 to the counter of each of the range's rows in a chunk.
-   *
-   * @param digitPlanes the counters' binary digits, least significant first; it grows on a carry
+   * First pass: copies the range's rows from a chunk that has one byte for each row. Returns their
+   * sum, from a second reading.
    */
-  void incrementRowCounters(int site, int chunkIndex, List<long[]> digitPlanes) {
+  long stageBytes(int site, int chunkIndex, byte[] chunkBytes, byte[] staging) {
     int chunk = chunks.findChunkNumber(site, chunkIndex);
-    if (chunk >= 0) {
-      long[] lowestDigits = digitPlanes.getFirst();
-      for (int i = stagingOffsets[chunk], end = stagingOffsets[chunk + 1]; i < end; i++) {
-        int word = chunkRows[i] / Long.SIZE;
-        long carry = lowestDigits[word] & 1L << chunkRows[i];
-        lowestDigits[word] ^= 1L << chunkRows[i];
-        for (int digit = 1; carry != 0; digit++) {
-          if (digit == digitPlanes.size()) {
-            digitPlanes.add(new long[lowestDigits.length]);
-          }
-          digitPlanes.get(digit)[word] ^= carry;
-          carry &= ~digitPlanes.get(digit)[word];
-        }
-      }
+    if (chunk < 0) {
+      return 0;
     }
+    int from = stagingOffsets[chunk];
+    int to = stagingOffsets[chunk + 1];
+    for (int i = from; i < to; i++) {
+      staging[i] = chunkBytes[chunkRows[i]];
+    }
+    // It has at most 2^19 terms.
+    int sum = 0;
+    int rowSum = 0;
+    for (int i = from; i < to; i++) {
+      sum += Byte.toUnsignedInt(chunkBytes[chunkRows[i]]);
+      rowSum += chunkRows[i];
+    }
+    verifyRows(chunk, rowSum);
+    return sum;
   }
 
-  /** First pass: copies the range's rows from a chunk that has one byte for each row. */
-  void stageBytes(int site, int chunkIndex, byte[] chunkBytes, byte[] staging) {
+  /** Like {@link #stageBytes}, for a chunk of which few rows are needed: reads single bits. */
+  long stageBits(int site, int chunkIndex, List<PlaneView> planes, byte[] staging) {
     int chunk = chunks.findChunkNumber(site, chunkIndex);
-    if (chunk >= 0) {
-      for (int i = stagingOffsets[chunk], end = stagingOffsets[chunk + 1]; i < end; i++) {
-        staging[i] = chunkBytes[chunkRows[i]];
-      }
+    if (chunk < 0) {
+      return 0;
     }
-  }
-
-  /** First pass for a chunk of which few rows are needed: reads single bits of its planes. */
-  void stageBits(int site, int chunkIndex, List<PlaneView> planes, byte[] staging) {
-    int chunk = chunks.findChunkNumber(site, chunkIndex);
-    if (chunk >= 0) {
+    for (int i = stagingOffsets[chunk]; i < stagingOffsets[chunk + 1]; i++) {
+      int value = 0;
+      for (int bit = 0; bit < planes.size(); bit++) {
+        value |= planes.get(bit).getBit(chunkRows[i]) << bit;
+      }
+      staging[i] = (byte) value;
+    }
+    long sum = 0;
+    for (int bit = 0; bit < planes.size(); bit++) {
       for (int i = stagingOffsets[chunk]; i < stagingOffsets[chunk + 1]; i++) {
-        int value = 0;
-        for (int bit = 0; bit < planes.size(); bit++) {
-          value |= planes.get(bit).getBit(chunkRows[i]) << bit;
-        }
-        staging[i] = (byte) value;
+        sum += (long) planes.get(bit).getBit(chunkRows[i]) << bit;
       }
+    }
+    verifyRows(chunk, sumRows(chunk));
+    return sum;
+  }
+
+  private int[] sumAllRows() {
+    return IntStream.range(0, chunks.getChunkCount()).map(this::sumRows).toArray();
+  }
+
+  private int sumRows(int chunk) {
+    int sum = 0;
+    for (int i = stagingOffsets[chunk]; i < stagingOffsets[chunk + 1]; i++) {
+      sum += chunkRows[i];
+    }
+    return sum;
+  }
+
+  /** Both readings would follow a row number that has changed in memory. */
+  private void verifyRows(int chunk, int rowSum) {
+    if (rowSum != rowSums[chunk]) {
+      throw new CorruptShareException("the permutation's index differs from its checksum");
     }
   }
 

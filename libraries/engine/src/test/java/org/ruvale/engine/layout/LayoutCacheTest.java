@@ -9,8 +9,8 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -145,16 +145,15 @@ class LayoutCacheTest {
           cache.getShard(epoch, shard).join().chunks().stream()
               .flatMap(x -> x.slices().stream())
               .toList();
-      for (int chunk = 0; chunk < ColumnSharing.getChunkCount(personCount); chunk++) {
-        int chunkIndex = chunk;
-        List<long[]> digits = new ArrayList<>(List.of(new long[1][ChunkRows.CHUNK_WORDS]));
-        Slice.listStagingIndexes(slices)
-            .forEach(x -> x.incrementRowCounters(1, chunkIndex, digits));
-        int firstWord = chunk * ChunkRows.CHUNK_WORDS;
-        for (int word = firstWord;
-            word < Math.min(coveredWords.length, firstWord + ChunkRows.CHUNK_WORDS);
-            word++) {
-          coveredWords[word] ^= digits.getFirst()[word - firstWord];
+      for (StagingIndex index : Slice.listStagingIndexes(slices)) {
+        ByteBuffer encoding = index.encodeRows(1).asReadOnlyByteBuffer();
+        int chunkCount = encoding.getInt();
+        encoding.position(Integer.BYTES * (1 + chunkCount));
+        for (int chunk = 0; chunk < chunkCount; chunk++) {
+          for (int i = 0; i < index.countRows(1, chunk); i++) {
+            int row = chunk * ColumnSharing.CHUNK_ROWS + encoding.getChar();
+            coveredWords[row / Long.SIZE] ^= 1L << row;
+          }
         }
       }
     }

@@ -77,9 +77,9 @@ public class PermutationTest {
             plane -> readCount.incrementAndGet() <= 2 ? plane : chunk.planes().getFirst());
     chunks.set(0, new SourceChunk(chunk.site(), chunk.chunkIndex(), planes));
     List<Slice> slices = shard.chunks().stream().flatMap(x -> x.slices().stream()).toList();
-    var permutation = new Permutation(slices, chunks, List.of(), 2);
 
-    assertThatThrownBy(() -> slices.forEach(permutation::takePlanes))
+    assertThatThrownBy(
+            () -> slices.forEach(new Permutation(slices, chunks, List.of(), 2)::takePlanes))
         .isInstanceOf(CorruptShareException.class);
   }
 
@@ -94,7 +94,7 @@ public class PermutationTest {
         .isInstanceOf(CorruptShareException.class);
   }
 
-  /** The row counters of one set of slices must not check the permutation of another. */
+  /** The pooled buffers of one set of slices must not affect the permutation of another. */
   @Test
   void acceptsEverySubsetOfTheSlicesRepeatedly() throws IOException {
     Random random = new Random(5);
