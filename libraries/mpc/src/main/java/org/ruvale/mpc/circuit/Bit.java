@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,9 @@ public final class Bit {
   final @Nullable Bit left;
   final @Nullable Bit right;
   final @Nullable RowTerms terms;
+
+  /** The first identity hash of an object is a call into the JVM, which would slow compilation. */
+  final int hash = ThreadLocalRandom.current().nextInt();
 
   Bit(Gate gate, int rowCount, @Nullable Bit left, @Nullable Bit right, @Nullable RowTerms terms) {
     checkArgument(rowCount > 0, "rowCount must be positive: %s", rowCount);

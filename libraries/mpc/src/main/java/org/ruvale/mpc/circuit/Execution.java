@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.mpc.circuit.Program.Opcode;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.SharedPlane;
@@ -15,6 +14,7 @@ import org.ruvale.mpc.party.SharedPlane;
 /** One run of a program over the lanes of a {@link LanePacking}. It never writes to an input. */
 public final class Execution {
   private final Program program;
+  private final Instructions code;
   private final LanePacking lanes;
 
   /** The words of a row; 0 if rows share words. */
@@ -34,6 +34,7 @@ public final class Execution {
         program.inputCount,
         inputs.size());
     this.program = program;
+    this.code = program.code;
     this.lanes = lanes;
     this.wordCount = lanes.getLaneCount() / Long.SIZE;
     this.pool = pool;
@@ -104,18 +105,18 @@ public final class Execution {
 
   void runLocalInstructions(int round) {
     for (;
-        program.isInRound(position, round) && program.getOpcode(position) != Opcode.RESHARE;
+        code.isInRound(position, round) && code.getOpcode(position) != Opcode.RESHARE;
         position++) {
-      long[] target = pool.allocate(countWords(position));
+      long[] target = allocateTarget(position);
       if (lanes.hasSharedWords()) {
         runPackedInstruction(position, target);
       } else {
         runInstruction(position, target);
-        if (check != null && program.getOpcode(position) != Opcode.MULTIPLY) {
+        if (check != null && code.getOpcode(position) != Opcode.MULTIPLY) {
           check.predictDigests(position);
         }
       }
-      registers[program.getTarget(position)] = target;
+      registers[code.getTarget(position)] = target;
       releaseOperands(position);
     }
   }
@@ -124,11 +125,11 @@ public final class Execution {
   private void runPackedInstruction(int index, long[] target) {
     long[] repetition = pool.allocate(countWords(index));
     for (long[] result : List.of(target, repetition)) {
-      switch (program.getOpcode(index)) {
+      switch (code.getOpcode(index)) {
         case SUM, AND, MULTIPLY -> {
-          long[][] operands = new long[program.getOpcode(index).operandCount][];
+          long[][] operands = new long[code.getOpcode(index).operandCount][];
           Arrays.setAll(operands, operand -> getOperand(index, operand));
-          PackedKernels.sumTerms(result, operands, program.getTerms(index), lanes.getLaneCount());
+          PackedKernels.sumTerms(result, operands, code.getTerms(index), lanes.getLaneCount());
         }
         default -> runInstruction(index, result);
       }
@@ -139,28 +140,24 @@ public final class Execution {
 
   private void runInstruction(int index, long[] target) {
     int length = countWords(index);
-    switch (program.getOpcode(index)) {
+    switch (code.getOpcode(index)) {
       case ZERO -> Arrays.fill(target, 0, length, 0);
       case NOT -> PlaneKernels.computeNot(target, getOperand(index, 0), length);
       case XOR ->
           PlaneKernels.computeXor(target, getOperand(index, 0), getOperand(index, 1), length);
       case SUM ->
-          PlaneKernels.sumRows(target, getOperand(index, 0), program.getTerms(index), wordCount);
+          PlaneKernels.sumRows(target, getOperand(index, 0), code.getTerms(index), wordCount);
       case AND ->
           PlaneKernels.sumAnds(
-              target,
-              getOperand(index, 0),
-              getOperand(index, 1),
-              program.getTerms(index),
-              wordCount);
+              target, getOperand(index, 0), getOperand(index, 1), code.getTerms(index), wordCount);
       case MULTIPLY -> requireNonNull(check).multiplyShares(index, target);
       case RESHARE -> throw new IllegalStateException("RESHARE is not a local instruction");
     }
   }
 
   private void sendShares(Party party, int round) {
-    for (int index = position; program.isInRound(index, round); index++) {
-      long[] share = pool.allocate(countWords(index));
+    for (int index = position; code.isInRound(index, round); index++) {
+      long[] share = allocateTarget(index);
       party.sendRerandomized(getOperand(index, 0), share, countWords(index));
       int register = getShareRegister(index, party.getReshareTarget());
       registers[register] = share;
@@ -170,34 +167,46 @@ public final class Execution {
   }
 
   private void receiveShares(Party party, int round) {
-    for (; program.isInRound(position, round); position++) {
+    for (; code.isInRound(position, round); position++) {
       long[] share = pool.allocate(countWords(position));
       party.receiveRerandomized(share, countWords(position));
       Peer sender = party.getReshareTarget().getOpposite();
       int register = getShareRegister(position, sender);
       registers[register] = share;
-      requireNonNull(check).addShare(register, program.getRowCount(position), sender);
+      requireNonNull(check).addShare(register, code.getRowCount(position), sender);
     }
   }
 
   /** Returns the register of the share that this party has in common with {@code peer}. */
   private int getShareRegister(int reshareIndex, Peer peer) {
-    return program.getTarget(reshareIndex) + (peer == Peer.NEXT ? 0 : 1);
+    return code.getTarget(reshareIndex) + (peer == Peer.NEXT ? 0 : 1);
   }
 
   private long[] getOperand(int index, int operandIndex) {
-    return registers[program.getOperand(index, operandIndex)];
+    return registers[code.getOperand(index, operandIndex)];
   }
 
   private int countWords(int index) {
-    return lanes.countWords(program.getRowCount(index));
+    return lanes.countWords(code.getRowCount(index));
+  }
+
+  private long[] allocateTarget(int index) {
+    int register = findReusedRegister(index);
+    return register < 0 ? pool.allocate(countWords(index)) : registers[register];
+  }
+
+  /** A packed instruction runs twice, so it cannot overwrite an operand. */
+  private int findReusedRegister(int index) {
+    return lanes.hasSharedWords() ? -1 : program.findReusableRegister(index);
   }
 
   private void releaseOperands(int index) {
-    for (int operandIndex = 0;
-        operandIndex < program.getOpcode(index).operandCount;
-        operandIndex++) {
-      int operand = program.getOperand(index, operandIndex);
+    int reusedRegister = findReusedRegister(index);
+    if (reusedRegister >= 0) {
+      registers[reusedRegister] = null;
+    }
+    for (int operandIndex = 0; operandIndex < code.getOpcode(index).operandCount; operandIndex++) {
+      int operand = code.getOperand(index, operandIndex);
       if (program.lastUses[operand] == index) {
         releaseRegister(operand);
       }
@@ -208,9 +217,9 @@ public final class Execution {
     if (registers[register] != null) {
       pool.release(registers[register]);
       registers[register] = null;
-      if (check != null) {
-        check.releaseDigests(register);
-      }
+    }
+    if (check != null) {
+      check.releaseDigests(register);
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.ruvale.mpc.circuit;
 
-import java.util.Arrays;
 import org.ruvale.mpc.circuit.CheckedKernels.Register;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.RowDigests;
@@ -17,6 +16,7 @@ import org.ruvale.mpc.party.Syndrome;
  */
 final class ExecutionCheck {
   private final Program program;
+  private final Instructions code;
   private final LanePacking lanes;
   private final int wordCount;
   private final int[] rowCounts;
@@ -27,6 +27,7 @@ final class ExecutionCheck {
   /** Digests the inputs in {@code registers}, the array that the execution goes on to fill. */
   ExecutionCheck(Program program, LanePacking lanes, long[][] registers, Syndrome syndrome) {
     this.program = program;
+    this.code = program.code;
     this.lanes = lanes;
     this.wordCount = lanes.getLaneCount() / Long.SIZE;
     this.rowCounts = new int[program.registerCount];
@@ -48,18 +49,20 @@ final class ExecutionCheck {
             getOperand(index, 1),
             getOperand(index, 2),
             getOperand(index, 3),
-            program.getTerms(index),
+            code.getTerms(index),
             wordCount));
   }
 
   /** Predicts the digests of the local instruction {@code index}, which is no MULTIPLY. */
   void predictDigests(int index) {
     long[] target = allocateDigests(index);
-    switch (program.getOpcode(index)) {
+    switch (code.getOpcode(index)) {
       case ZERO -> {}
       case NOT -> {
         long[] source = getDigests(index, 0);
-        Arrays.setAll(target, row -> source[row] ^ -(wordCount & 1L));
+        for (int row = 0; row < target.length; row++) {
+          target[row] = source[row] ^ -(wordCount & 1L);
+        }
       }
       case XOR -> {
         long[] left = getDigests(index, 0);
@@ -68,38 +71,37 @@ final class ExecutionCheck {
           target[row] = left[row] ^ right[row];
         }
       }
-      case SUM -> sumDigests(target, getDigests(index, 0), program.getTerms(index).runs);
+      case SUM -> sumDigests(target, getDigests(index, 0), code.getTerms(index).runs);
       case AND ->
           syndrome.addLocalError(
               CheckedKernels.predictAnds(
                   target,
                   getOperand(index, 0),
                   getOperand(index, 1),
-                  program.getTerms(index),
+                  code.getTerms(index),
                   wordCount));
       case MULTIPLY, RESHARE ->
-          throw new IllegalStateException(program.getOpcode(index) + " has a method of its own");
+          throw new IllegalStateException(code.getOpcode(index) + " has a method of its own");
     }
   }
 
   /** Takes the digest of a packed instruction's second result, and checks what both runs read. */
   void checkPackedInstruction(int index, long[] secondResult) {
-    int register = program.getTarget(index);
-    rowCounts[register] = program.getRowCount(index);
+    int register = code.getTarget(index);
+    rowCounts[register] = code.getRowCount(index);
     digests[register] = digestPlane(secondResult, rowCounts[register]);
-    for (int operand = 0; operand < program.getOpcode(index).operandCount; operand++) {
-      checkRegister(program.getOperand(index, operand));
+    for (int operand = 0; operand < code.getOpcode(index).operandCount; operand++) {
+      checkRegister(code.getOperand(index, operand));
     }
-    switch (program.getOpcode(index)) {
-      case SUM, AND, MULTIPLY ->
-          syndrome.addLocalError(program.getTerms(index).computeSeriesError());
+    switch (code.getOpcode(index)) {
+      case SUM, AND, MULTIPLY -> syndrome.addLocalError(code.getTerms(index).computeSeriesError());
       default -> {}
     }
   }
 
   /** Checks the share that the RESHARE instruction {@code index} has sent to {@code peer}. */
   void addSentShare(int index, int register, Peer peer) {
-    addShare(register, program.getRowCount(index), peer);
+    addShare(register, code.getRowCount(index), peer);
     long[] additive = getDigests(index, 0);
     for (int row = 0; row < additive.length; row++) {
       syndrome.addZeroShare(digests[register][row] ^ additive[row]);
@@ -149,18 +151,19 @@ final class ExecutionCheck {
   }
 
   private long[] allocateDigests(int index) {
-    long[] target = new long[program.getRowCount(index)];
-    rowCounts[program.getTarget(index)] = target.length;
-    digests[program.getTarget(index)] = target;
+    int register = program.findReusableRegister(index);
+    long[] target = register < 0 ? new long[code.getRowCount(index)] : digests[register];
+    rowCounts[code.getTarget(index)] = target.length;
+    digests[code.getTarget(index)] = target;
     return target;
   }
 
   private long[] getDigests(int index, int operandIndex) {
-    return digests[program.getOperand(index, operandIndex)];
+    return digests[code.getOperand(index, operandIndex)];
   }
 
   private Register getOperand(int index, int operandIndex) {
-    int register = program.getOperand(index, operandIndex);
+    int register = code.getOperand(index, operandIndex);
     return new Register(registers[register], digests[register]);
   }
 }

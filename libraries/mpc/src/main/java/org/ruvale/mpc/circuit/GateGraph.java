@@ -1,14 +1,16 @@
 package org.ruvale.mpc.circuit;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.mpc.circuit.Bit.Gate;
 
@@ -19,58 +21,72 @@ import org.ruvale.mpc.circuit.Bit.Gate;
  */
 final class GateGraph {
   static final int NO_OPERAND = -1;
+  private static final int ABSENT = -2;
 
   /** A gate whose operands are indices of earlier nodes. */
   record Node(Gate gate, int rowCount, int left, int right, @Nullable RowTerms terms) {}
+
+  private static final class BitIdentity implements Hash.Strategy<Bit> {
+    @Override
+    public int hashCode(Bit bit) {
+      return bit.hash;
+    }
+
+    @Override
+    public boolean equals(@Nullable Bit left, @Nullable Bit right) {
+      return left == right;
+    }
+  }
 
   final List<Node> nodes = new ArrayList<>();
   final int inputCount;
   final int[] outputs;
 
-  private final IdentityHashMap<Bit, Integer> indexByBit = new IdentityHashMap<>();
-  private final Map<Node, Integer> indexByNode = new HashMap<>();
+  private final Object2IntMap<Bit> indexByBit =
+      new Object2IntOpenCustomHashMap<>(new BitIdentity());
+  private final Object2IntMap<Node> indexByNode = new Object2IntOpenHashMap<>();
 
   GateGraph(List<Bit> inputs, List<Bit> outputs) {
+    indexByBit.defaultReturnValue(ABSENT);
+    indexByNode.defaultReturnValue(ABSENT);
     for (Bit input : inputs) {
       checkArgument(isInput(input), "inputs[%s] is not an input wire", nodes.size());
       checkArgument(
-          indexByBit.put(input, nodes.size()) == null, "inputs[%s] is repeated", nodes.size());
+          indexByBit.put(input, nodes.size()) == ABSENT, "inputs[%s] is repeated", nodes.size());
       nodes.add(new Node(input.gate, input.rowCount, NO_OPERAND, NO_OPERAND, null));
     }
     this.inputCount = inputs.size();
     this.outputs = outputs.stream().mapToInt(this::addGates).toArray();
   }
 
+  /** The stack is a path of wires without a node, so it has none twice. */
   private int addGates(Bit output) {
-    Deque<Bit> stack = new ArrayDeque<>();
-    stack.push(output);
+    int index = getIndex(output);
+    Deque<Bit> stack = new ArrayDeque<>(index == ABSENT ? List.of(output) : List.of());
     while (!stack.isEmpty()) {
       Bit bit = stack.element();
-      if (indexByBit.containsKey(bit)) {
-        stack.pop();
-      } else if (bit.left != null && !indexByBit.containsKey(bit.left)) {
-        stack.push(bit.left);
-      } else if (bit.right != null && !indexByBit.containsKey(bit.right)) {
-        stack.push(bit.right);
+      int left = getIndex(bit.left);
+      int right = left == ABSENT ? NO_OPERAND : getIndex(bit.right);
+      if (left == ABSENT || right == ABSENT) {
+        stack.push(requireNonNull(left == ABSENT ? bit.left : bit.right));
       } else {
         checkArgument(!isInput(bit), "an output depends on an input that is not in inputs");
-        indexByBit.put(stack.pop(), addNode(bit));
+        index = addNode(bit, left, right);
+        indexByBit.put(stack.pop(), index);
       }
     }
-    return getIndex(output);
+    return index;
   }
 
-  private int addNode(Bit bit) {
-    int left = getIndex(bit.left);
-    int right = getIndex(bit.right);
+  private int addNode(Bit bit, int left, int right) {
     boolean isCommutative =
         bit.gate == Gate.XOR || (bit.gate == Gate.PRODUCT && isElementwise(bit, left, right));
     Node node =
         isCommutative && left > right
             ? new Node(bit.gate, bit.rowCount, right, left, bit.terms)
             : new Node(bit.gate, bit.rowCount, left, right, bit.terms);
-    Integer existing = indexByNode.putIfAbsent(node, nodes.size());
-    if (existing != null) {
+    int existing = indexByNode.putIfAbsent(node, nodes.size());
+    if (existing != ABSENT) {
       return existing;
     }
     nodes.add(node);
@@ -86,7 +102,7 @@ final class GateGraph {
   }
 
   private int getIndex(@Nullable Bit bit) {
-    return bit == null ? NO_OPERAND : indexByBit.getOrDefault(bit, NO_OPERAND);
+    return bit == null ? NO_OPERAND : indexByBit.getInt(bit);
   }
 
   private static boolean isInput(Bit bit) {

@@ -2,13 +2,10 @@ package org.ruvale.mpc.circuit;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.ruvale.mpc.circuit.Bit.Gate;
 import org.ruvale.mpc.circuit.GateGraph.Node;
-import org.ruvale.mpc.circuit.Program.Instruction;
-import org.ruvale.mpc.circuit.Program.Opcode;
 
 /**
  * Compiles a gate graph for one party.
@@ -48,13 +45,14 @@ final class ProgramCompiler {
   private final GateGraph graph;
   private final int partyIndex;
   private final Value[] values;
-  private final List<Instruction> instructions = new ArrayList<>();
+  private final Instructions instructions;
   private int registerCount;
 
   private ProgramCompiler(GateGraph graph, int partyIndex, boolean isPlaintext) {
     this.graph = graph;
     this.partyIndex = partyIndex;
     this.values = new Value[graph.nodes.size()];
+    this.instructions = new Instructions(2 * values.length);
     this.registerCount = 2 * graph.inputCount;
     for (int index = 0; index < values.length; index++) {
       Node node = graph.nodes.get(index);
@@ -238,8 +236,7 @@ final class ProgramCompiler {
   private int emit(Opcode opcode, int round, Node node, int... operands) {
     boolean hasTerms = opcode == Opcode.SUM || opcode == Opcode.AND || opcode == Opcode.MULTIPLY;
     RowTerms terms = hasTerms ? requireNonNull(node.terms()) : null;
-    instructions.add(
-        new Instruction(opcode, round, registerCount, node.rowCount(), operands, terms));
+    instructions.addInstruction(opcode, round, registerCount, node.rowCount(), operands, terms);
     return registerCount++;
   }
 

@@ -82,10 +82,10 @@ final class MemberSelection {
   private static Bit multiplyLevels(Bit candidates, int from, int to, int roundCount) {
     int rowCount = Math.min(candidates.getRowCount(), 1 << to);
     if (to == CLASS_LEVEL) {
-      return selectByPrefix(sumClasses(candidates, rowCount));
+      return selectByPrefix(sumLevel(candidates, to));
     }
     if (to - from == 1) {
-      return sumClasses(candidates, rowCount);
+      return sumLevel(candidates, to);
     }
     int level = findSplit(candidates.getRowCount(), from, to, roundCount).level();
     checkArgument(level > 0, "rowCount %s needs more than %s rounds", rowCount, ROUND_COUNT);
@@ -120,6 +120,13 @@ final class MemberSelection {
       best = sentRowCount < best.sentRowCount() ? new Split(sentRowCount, level) : best;
     }
     return best;
+  }
+
+  /** Each level halves the next one, and equal gates merge, so all levels read the input once. */
+  private static Bit sumLevel(Bit candidates, int level) {
+    return candidates.getRowCount() <= 1 << level
+        ? candidates
+        : sumClasses(sumLevel(candidates, level + 1), 1 << level);
   }
 
   private static Bit sumClasses(Bit rows, int classCount) {

@@ -3,7 +3,6 @@ package org.ruvale.mpc.party;
 import static com.google.common.base.Preconditions.checkElementIndex;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 
 /**
@@ -18,15 +17,19 @@ import java.util.Arrays;
 public final class Party {
   public static final int COUNT = 3;
 
-  /** Both buffers and the link's fit the first-level cache. */
+  /** Both buffers fit the first-level cache. */
   private static final int BUFFER_WORDS = 1024;
 
   private final int index;
   private final Link link;
   private final Prg nextPrg;
   private final Prg previousPrg;
-  private final byte[] plainBuffer = new byte[BUFFER_WORDS * Long.BYTES];
-  private final byte[] maskedBuffer = new byte[BUFFER_WORDS * Long.BYTES];
+  private final byte[] buffer = new byte[BUFFER_WORDS * Long.BYTES];
+
+  /** Shares of zero. They are drawn in blocks, since most reshared planes are short. */
+  private final byte[] zeroShares = new byte[BUFFER_WORDS * Long.BYTES];
+
+  private int usedZeroWordCount = BUFFER_WORDS;
   private final Syndrome syndrome = new Syndrome();
   private Peer reshareTarget = Peer.NEXT;
 
@@ -105,18 +108,22 @@ public final class Party {
 
   /**
    * Adds a fresh sharing of zero to an additive XOR share, stores the result in {@code share} and
-   * sends it to the reshare target, with which it is then the common share.
+   * sends it to the reshare target, with which it is then the common share. The two arrays may be
+   * the same.
    */
   public void sendRerandomized(long[] additive, long[] share, int length) {
-    MemorySegment buffer = MemorySegment.ofArray(plainBuffer);
-    for (int done = 0; done < length; done += BUFFER_WORDS) {
-      int words = Math.min(length - done, BUFFER_WORDS);
-      MemorySegment.copy(additive, done, buffer, ValueLayout.JAVA_LONG_UNALIGNED, 0, words);
-      nextPrg.mask(plainBuffer, 0, maskedBuffer, 0, 8 * words);
-      previousPrg.mask(maskedBuffer, 0, plainBuffer, 0, 8 * words);
-      MemorySegment.copy(buffer, ValueLayout.JAVA_LONG_UNALIGNED, 0, share, done, words);
-      link.send(reshareTarget, buffer.asSlice(0, 8L * words));
+    for (int done = 0; done < length; ) {
+      if (usedZeroWordCount == BUFFER_WORDS) {
+        nextPrg.fill(buffer, 0, buffer.length);
+        previousPrg.mask(buffer, 0, zeroShares, 0, buffer.length);
+        usedZeroWordCount = 0;
+      }
+      int count = Math.min(length - done, BUFFER_WORDS - usedZeroWordCount);
+      Words.addBytes(zeroShares, usedZeroWordCount, additive, share, done, count);
+      usedZeroWordCount += count;
+      done += count;
     }
+    send(reshareTarget, share, length);
   }
 
   /**
@@ -161,8 +168,8 @@ public final class Party {
   public void receiveAndAdd(Peer peer, long[] words, int length) {
     for (int done = 0; done < length; done += BUFFER_WORDS) {
       int count = Math.min(length - done, BUFFER_WORDS);
-      receive(peer, MemorySegment.ofArray(plainBuffer).asSlice(0, 8L * count));
-      Words.addBytes(plainBuffer, words, done, count);
+      receive(peer, MemorySegment.ofArray(buffer).asSlice(0, 8L * count));
+      Words.addBytes(buffer, 0, words, words, done, count);
     }
   }
 

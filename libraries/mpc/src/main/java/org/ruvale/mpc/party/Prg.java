@@ -71,7 +71,7 @@ public final class Prg {
   public void maskWords(long[] words, int length) {
     for (int done = 0; done < length; done += BUFFER_BYTES / Long.BYTES) {
       int count = Math.min(BUFFER_BYTES / Long.BYTES, length - done);
-      Words.addBytes(fillBuffer(count * Long.BYTES), words, done, count);
+      Words.addBytes(fillBuffer(count * Long.BYTES), 0, words, words, done, count);
     }
   }
 

@@ -17,18 +17,21 @@ final class Words {
   private Words() {}
 
   /**
-   * XORs the first {@code count} words of {@code bytes} into {@code words}, from {@code offset}.
+   * Writes {@code count} words of {@code target} from {@code offset}: those of {@code source}, XOR
+   * those of {@code bytes} from word {@code firstWord}.
    */
-  static void addBytes(byte[] bytes, long[] words, int offset, int count) {
+  static void addBytes(
+      byte[] bytes, int firstWord, long[] source, long[] target, int offset, int count) {
     int index = 0;
     for (int bound = SPECIES.loopBound(count); index < bound; index += SPECIES.length()) {
-      ByteVector.fromArray(ByteVector.SPECIES_PREFERRED, bytes, index * Long.BYTES)
+      ByteVector.fromArray(ByteVector.SPECIES_PREFERRED, bytes, (firstWord + index) * Long.BYTES)
           .reinterpretAsLongs()
-          .lanewise(VectorOperators.XOR, LongVector.fromArray(SPECIES, words, offset + index))
-          .intoArray(words, offset + index);
+          .lanewise(VectorOperators.XOR, LongVector.fromArray(SPECIES, source, offset + index))
+          .intoArray(target, offset + index);
     }
     for (; index < count; index++) {
-      words[offset + index] ^= (long) WORDS.get(bytes, index * Long.BYTES);
+      target[offset + index] =
+          source[offset + index] ^ (long) WORDS.get(bytes, (firstWord + index) * Long.BYTES);
     }
   }
 }
