@@ -64,6 +64,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 ### Secure computation
 
 - [The circuits' roofline](decisions/circuit-roofline.md)
+- [A worker's kernels](decisions/worker-kernels.md)
 - [Compaction](decisions/compaction.md)
 - [Fault checks without a second evaluation](decisions/fault-checks.md)
 - [A query's rounds](decisions/query-rounds.md)

@@ -64,3 +64,4 @@ the circuits took 1.64 core-s unchecked, 3.22 with two evaluations, and 2.26 wit
 
 The shuffle's replay is what stands in the way. The XOR of all lanes is invariant under its permutations and costs almost nothing, but has only as many bits as a lane. A table of three rows would
 miss one random word in eight, and a parity row one in two, so both are weaker than the second evaluation was. That check could serve tables of 32 rows or more, beside the replay for the others.
+[Digests that survive a transposition](worker-kernels.md#the-shuffle) have since replaced that replay.

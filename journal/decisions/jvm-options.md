@@ -40,3 +40,10 @@ with three warm runs each. Core-s, median and range:
 | linear regression | 3.66 (3.49-4.21) | 3.71 (3.52-4.42) |
 
 The readmission circuit costs about a fifth more, with overlapping ranges. The other two do not change.
+
+## A second miscompilation
+
+JDK 25.0.3 also miscompiles `Long.rotateLeft(words[i], i)` when C2 vectorizes the loop over `i`, with AVX-512 and with AVX2. 99% of a million calls of such a loop were wrong.
+`-XX:-UseSuperWord` avoids it, but many loops need that optimization. The distance must be the loop's index: a constant, an invariant, an array element, two shifts and `Integer.rotateLeft` were right.
+
+A new digest of the shuffle had such a loop, and its check failed at once. No released code has one. The digest now rotates its accumulator by 1, and `ShuffleCompactionTest` runs it until it is compiled.

@@ -133,7 +133,7 @@ slots a busy network does not shard, so each operator already fetches once.
 ## The row counters of the permutation's check
 
 `BitCountCheck` counted each row's slots again for every permutation, although the counters depend on the layout alone.
-`RowCounters` caches them for each segment's slices. The check compares the same numbers as before.
+`RowCounters` then cached them for each segment's slices, until [a check without counters](worker-kernels.md#the-permutations-check) replaced both.
 
 One holder, 45.7M slots, four planes, one thread's CPU time on a busy machine; medians of seven passes in two alternating runs:
 
