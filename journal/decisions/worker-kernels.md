@@ -35,6 +35,7 @@ had equal counts within 1% in the second pair. None was measured on a cluster.
 | the shuffle below | 3,083 to 1,747 samples; the circuits 1.34 to 1.12 core-s |
 | instructions in one array with a counting sort, and a stored hash for each wire | compiling a gate graph 998 to 707 |
 | elementwise gates and resharings overwrite a dead operand; shares of zero are drawn in blocks; a selection sums its classes level by level. These were measured only together | running circuits 4,926 to 4,556 |
+| the extraction digests four rows and adds them to the parity row in one loop | medians of 3.9, 4.6 and 5.4 against 4.6, 4.4 and 6.3 ns a word, in the test below: about a tenth, within its noise |
 | the permutation's check below | removes 4.3% of a real worker, and adds a second reading |
 
 ### The shuffle

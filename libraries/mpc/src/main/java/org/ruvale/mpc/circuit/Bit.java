@@ -2,7 +2,8 @@ package org.ruvale.mpc.circuit;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Sets;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.objects.ObjectOpenCustomHashSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -31,6 +32,19 @@ public final class Bit {
     PRODUCT
   }
 
+  /** Compares wires by identity, with their stored hash. */
+  static final class Identity implements Hash.Strategy<Bit> {
+    @Override
+    public int hashCode(Bit bit) {
+      return bit.hash;
+    }
+
+    @Override
+    public boolean equals(@Nullable Bit left, @Nullable Bit right) {
+      return left == right;
+    }
+  }
+
   public static final Bit ZERO = new Bit(Gate.CONSTANT, 1, null, null, null);
   public static final Bit ONE = new Bit(Gate.NOT, 1, ZERO, null, null);
 
@@ -41,7 +55,7 @@ public final class Bit {
   final @Nullable RowTerms terms;
 
   /** The first identity hash of an object is a call into the JVM, which would slow compilation. */
-  final int hash = ThreadLocalRandom.current().nextInt();
+  private final int hash = ThreadLocalRandom.current().nextInt();
 
   Bit(Gate gate, int rowCount, @Nullable Bit left, @Nullable Bit right, @Nullable RowTerms terms) {
     checkArgument(rowCount > 0, "rowCount must be positive: %s", rowCount);
@@ -158,7 +172,7 @@ public final class Bit {
 
   /** Returns {@code outputs} and all wires that they depend on. */
   public static Set<Bit> findReachableWires(List<Bit> outputs) {
-    Set<Bit> wires = Sets.newIdentityHashSet();
+    Set<Bit> wires = new ObjectOpenCustomHashSet<>(new Identity());
     Deque<Bit> stack = new ArrayDeque<>(outputs);
     while (!stack.isEmpty()) {
       Bit wire = stack.pop();

@@ -3,7 +3,6 @@ package org.ruvale.mpc.circuit;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -26,24 +25,12 @@ final class GateGraph {
   /** A gate whose operands are indices of earlier nodes. */
   record Node(Gate gate, int rowCount, int left, int right, @Nullable RowTerms terms) {}
 
-  private static final class BitIdentity implements Hash.Strategy<Bit> {
-    @Override
-    public int hashCode(Bit bit) {
-      return bit.hash;
-    }
-
-    @Override
-    public boolean equals(@Nullable Bit left, @Nullable Bit right) {
-      return left == right;
-    }
-  }
-
   final List<Node> nodes = new ArrayList<>();
   final int inputCount;
   final int[] outputs;
 
   private final Object2IntMap<Bit> indexByBit =
-      new Object2IntOpenCustomHashMap<>(new BitIdentity());
+      new Object2IntOpenCustomHashMap<>(new Bit.Identity());
   private final Object2IntMap<Node> indexByNode = new Object2IntOpenHashMap<>();
 
   GateGraph(List<Bit> inputs, List<Bit> outputs) {

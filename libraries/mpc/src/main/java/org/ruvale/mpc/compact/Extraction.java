@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.ruvale.mpc.circuit.PlaneKernels;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.compact.Grouping.InputRow;
 import org.ruvale.mpc.party.Peer;
@@ -105,14 +104,13 @@ final class Extraction {
     }
     Arrays.fill(stripes, 0, ROWS_PER_CALL * stripeWordCount, 0);
     int wordCount = Math.min(partWordCount, table.wordCount() - firstWord);
+    int tableRowCount = rows.size() - (rows.getLast().plane().equals(parity) ? 1 : 0);
     for (int from = 0; from < wordCount; from += TILE_WORDS) {
       int to = Math.min(wordCount, from + TILE_WORDS);
-      for (int index = 0; index < rows.size(); index++) {
-        SharedPlane plane = rows.get(index).plane();
-        if (!plane.equals(parity)) {
-          syndrome.addPlane(plane, inputs[index].offset() + from, to - from);
-          addToParity(plane, inputs[index].offset() + from, firstWord + from, to - from);
-        }
+      for (Peer peer : Peer.values()) {
+        long[] target = parity.getCommonShare(peer);
+        syndrome.addCommonDigest(
+            peer, ParityKernel.addRows(inputs, tableRowCount, peer, from, to, target, firstWord));
       }
       addProducts(inputs, from, to);
     }
@@ -123,11 +121,6 @@ final class Extraction {
           row.output(),
           row.index() * outputWordCount + part * partOutputWordCount);
     }
-  }
-
-  private void addToParity(SharedPlane plane, int from, int to, int length) {
-    PlaneKernels.addRun(parity.own(), to, plane.own(), from, length);
-    PlaneKernels.addRun(parity.previous(), to, plane.previous(), from, length);
   }
 
   private void addProducts(InputRow[] rows, int from, int to) {

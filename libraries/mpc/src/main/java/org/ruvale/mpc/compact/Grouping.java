@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
+import org.ruvale.mpc.party.Peer;
 
 /**
  * One round's partition of a table's lanes into groups. The lanes are cut into rows of {@code
@@ -28,7 +29,11 @@ final class Grouping {
   private static final int SHORT_ROWS_PER_STRIPE = 8;
 
   /** The two shares of a row, whose lane word 0 is at {@code offset}. */
-  record InputRow(long[] own, long[] previous, int offset) {}
+  record InputRow(long[] own, long[] previous, int offset) {
+    long[] getCommonShare(Peer peer) {
+      return peer == Peer.NEXT ? own : previous;
+    }
+  }
 
   final int groupWordCount;
   final int rowCount;
