@@ -37,3 +37,24 @@ interval by the whole detection limit was rejected on paper: it triples that of 
 
 Such a mean has 25% more noise. In `CircuitBenchmark` (three seeds) the standard load's means send 1.5 to 4.7% more, 1 to 6 MB;
 they are a tenth of its queries.
+
+## The clamped values are the estimand
+
+The rules above aimed at the unclamped value. They took 500 lines and 15 tuned constants, widened some coefficients 60 to 90 times, made standard deviations null without any noise,
+and still missed beside a few extreme values, [which no private interval can cover](../bugs/estimation/extreme-values-bias-mean.md). So `min` and `max` now define the estimand, and no interval allows for what is outside.
+
+| question | rejected | chosen |
+|---|---|---|
+| counting the clamped units | a further row, which takes epsilon from the excess | each such unit splits one weight between its excess and a remainder: 3 rows for two bounds instead of 4 |
+| the share's digits | two digits alone: 0.0050 of 3,000 is 15, and a rate of 18 events beside it then gives 3 persons | both counts rounded to 20 |
+| a large excess | 0.1 standard deviations of the capped excess: it released a cost whose unclamped mean is 0.2 deviations higher | 0.05, since the cap keeps about half of such a tail |
+| a covariate's large excess | withholding the fit | only its own coefficient and the intercept; the others are adjusted for the clamped covariate, as asked |
+
+Withholding depends on the sample, so it selects the means with few extreme values. Near the limit the interval is longer on that side.
+
+## Intervals near a threshold
+
+214 events at a threshold of about 210 had the interval 0 to 0.052. The bound was conditional on the release, and Laplace noise is memoryless: given that it reached the threshold,
+the overshoot says nothing of the true count, even if that release had a probability of 1e-9. The conditional probability now has a denominator of at least 0.001.
+So coverage among the released intervals is kept for each cohort that is released at least that often, and the bound is over 0.4 times the rate in that case.
+Survival had its own rule, which put the events at 10 near a threshold; it uses the same bound now.

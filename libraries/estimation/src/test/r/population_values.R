@@ -54,7 +54,6 @@ persons$marker <- (persons$systolic_bp >= 150) != persons$d7
 persons$strong_marker <- persons$systolic_bp >= 173 & !persons$d2
 persons$clamped <- pmin(pmax(persons$systolic_bp, 100), 180)
 ten_terms <- c("age", "index", "sex", paste0("d", 1:7))
-raw_terms <- replace(ten_terms, 2, "I(bmi / 10)")
 everyone <- seq_len(nrow(persons))
 
 values <- list(
@@ -65,14 +64,6 @@ values <- list(
   `rate after attrition` = list_values(
     mean(persons$event[persons$age >= 45 & !persons$d1])
   ),
-  `unclamped linear` = summarize_fit(
-    lm(systolic_bp ~ age + sex + cost, persons)
-  ),
-  `unclamped logistic` = fit_logistic(c("age", "sex", "systolic_bp")),
-  `unclamped poisson` = summarize_fit(glm(
-    deaths ~ age + sex + systolic_bp + offset(log(years)), poisson, persons
-  )),
-  `unclamped cox` = fit_cox(c("age", "sex", "systolic_bp")),
   `mean over episodes` = list_values(mean(persons$days)),
   mean = list_values(mean(persons$pressure)),
   `mean of a long tail` = list_values(mean(persons$cost, na.rm = TRUE)),
@@ -115,16 +106,6 @@ values <- list(
   `Cox regression, rare events` = fit_cox(ten_terms, 12),
   `Cox regression, correlated covariates from 100` = fit_correlated("clamped"),
   `Cox regression, correlated covariates from 80` = fit_correlated("pressure"),
-  `Cox regression, correlated covariates, unclamped` = fit_correlated(
-    "systolic_bp"
-  ),
-  `unclamped logistic regression, 10 covariates` = fit_logistic(raw_terms),
-  `unclamped Poisson regression, 10 covariates` = summarize_fit(glm(
-    reformulate(c(raw_terms, "offset(log(years))"), "deaths"), poisson, persons
-  )),
-  `unclamped Cox regression, 10 covariates` = fit_cox(
-    raw_terms, 730, early_death
-  ),
   `survival to the last day` = estimate_survival(
     persons$age >= 75, c(365, 730, 1095)
   ),

@@ -460,16 +460,17 @@ class GatewayApiTest {
     assertThat(result.at("/attrition/0/count").asInt()).isBetween(2000, 3000);
     assertThat(submitQuery(1, study, parameters, 0).json()).isEqualTo(result);
     assertThat(result.at("/measures/hazard/0/coefficients/1").isNumber()).isTrue();
-    // Many persons have over 4 visits, so plain bounds withhold the fit or widen its intervals.
+    // Many persons have over 4 visits, so the result has their share, or withholds the slope.
     String clamped = study.replace("'GREATEST(LEAST(visits, 4), 1)'", "visits");
     JsonNode hazard = submitQuery(0, clamped, parameters, 0).json().at("/measures/hazard/0");
+    assertThat(hazard.path("estimand").asString("")).contains("'visits' is clamped to [1, 4]");
     if (hazard.at("/coefficients/1").isNull()) {
       assertThat(hazard.path("warning").asString("")).contains("'visits' above max");
     } else {
       assertThat(hazard.at("/confidence_intervals/1/1").asDouble())
-          .isGreaterThan(
+          .isLessThan(
               hazard.at("/coefficients/1").asDouble()
-                  + 10 * hazard.at("/standard_errors/1").asDouble());
+                  + 2 * hazard.at("/standard_errors/1").asDouble());
     }
     for (String invalid :
         List.of("&people=200001", "&people=0", "&epoch=1", "&dry_run=true", "&timeout=61")) {

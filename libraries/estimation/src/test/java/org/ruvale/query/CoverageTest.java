@@ -7,15 +7,10 @@ import static org.ruvale.query.TestQueries.EXACT_EPSILON;
 import static org.ruvale.query.TestQueries.compileMeasure;
 import static org.ruvale.query.TestQueries.formatWinsorized;
 
-import com.google.common.base.Suppliers;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +26,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Draws cohorts from a fixed population, and checks that each interval covers the population's
@@ -50,10 +44,6 @@ class CoverageTest {
 
   private static final String LAST_DAY_SURVIVAL = "survival to the last day";
 
-  private static final Map<String, List<Outcome>> PLAIN_BOUNDS_OUTCOMES = new ConcurrentHashMap<>();
-  private static final Supplier<List<Outcome>> NARROW_BOUNDS_OUTCOMES =
-      Suppliers.memoize(() -> simulateMisspecifiedModel(false, 100, 180));
-
   private static JsonNode populationValues;
 
   /**
@@ -66,19 +56,8 @@ class CoverageTest {
   @BeforeAll
   static void computePopulationValuesInR(@TempDir Path directory) throws Exception {
     Path records = directory.resolve("records.csv");
-    Path values = directory.resolve("values.json");
-    Path log = directory.resolve("r.log");
     TestPopulation.writeCsv(records);
-    ProcessBuilder command =
-        new ProcessBuilder(
-                "Rscript", "src/test/r/population_values.R", records.toString(), values.toString())
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile());
-    // The threads of R's linear algebra spin, which takes minutes on a busy machine.
-    command.environment().putAll(Map.of("OMP_NUM_THREADS", "1", "OPENBLAS_NUM_THREADS", "1"));
-    Process process = command.start();
-    assertThat(process.waitFor()).as(Files.readString(log)).isZero();
-    populationValues = JsonMapper.shared().readTree(values);
+    populationValues = RScripts.runScript("population_values.R", directory, records);
   }
 
   /** Lists each fit of ten covariates twice: with winsorized numbers, and with plain bounds. */
@@ -249,10 +228,17 @@ class CoverageTest {
 
   /** The noise is unbounded, so a coefficient may be null once in each full 1,000 runs. */
   @ParameterizedTest
-  @ValueSource(strings = {"logistic", "Poisson", "Cox"})
-  void tenCovariatesOn50000PersonsAreReleasedWithNarrowIntervals(String model) {
-    String measure = model + " regression, 10 covariates";
-    CompiledQuery query = compileMeasure(measure, 1);
+  @CsvSource({
+    "logistic, true",
+    "Poisson, true",
+    "Cox, true",
+    "logistic, false",
+    "Poisson, false",
+    "Cox, false"
+  })
+  void tenCovariatesOn50000PersonsAreReleasedWithNarrowIntervals(String model, boolean winsorizes) {
+    String measure = model + " regression, 10 covariates" + (winsorizes ? "" : PLAIN_BOUNDS_SUFFIX);
+    CompiledQuery query = compileVariant(measure, 1);
 
     List<Outcome> outcomes =
         simulateCohorts(measure, query, new TestPopulation(query.plan()), 50_000, RUN_COUNT);
@@ -261,21 +247,8 @@ class CoverageTest {
     assertThat(outcomes)
         .allMatch(outcome -> outcome.releasedCount >= RUN_COUNT - RUN_COUNT / 1000)
         .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount))
-        .allMatch(outcome -> outcome.meanWidth <= 1.5);
-  }
-
-  /**
-   * The bounds of {@code bmi} clamp 2% of its values, and R's fit is to the values without them.
-   */
-  @ParameterizedTest
-  @CsvSource({"logistic, 1000", "Poisson, 1000", "Cox, 200"})
-  void tenCovariatesWithPlainBoundsCoverTheUnclampedFit(String model, int runsPerNull) {
-    List<Outcome> outcomes = getPlainBoundsOutcomes(model);
-
-    assertThat(outcomes)
-        .allMatch(outcome -> outcome.releasedCount >= RUN_COUNT - RUN_COUNT / runsPerNull)
-        .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount))
-        .allMatch(outcome -> outcome.meanWidth <= 2.5);
+        // Plain bounds spend 4% of epsilon on the clamped shares.
+        .allMatch(outcome -> outcome.meanWidth <= (winsorizes ? 1.5 : 1.5 / 0.96));
   }
 
   /** The other simulations of this model leave out the few deaths of day 730. */
@@ -292,41 +265,6 @@ class CoverageTest {
         .allMatch(outcome -> outcome.releasedCount >= RUN_COUNT - RUN_COUNT / 1000);
   }
 
-  @ExpectedToFail(
-      value = "One of the first 200 fits has two null coefficients",
-      withExceptions = AssertionError.class)
-  @Test
-  void coxFitOfTenCovariatesWithPlainBoundsIsAlwaysReleased() {
-    assertThat(getPlainBoundsOutcomes("Cox")).allMatch(x -> x.releasedCount >= 0.998 * RUN_COUNT);
-  }
-
-  @ExpectedToFail(
-      value =
-          "The intervals allow for the clamped values, as if the most influential units had them",
-      withExceptions = AssertionError.class)
-  @Test
-  void tenCovariatesWithPlainBoundsHaveNarrowIntervals() {
-    for (String model : List.of("logistic", "Poisson", "Cox")) {
-      assertThat(getPlainBoundsOutcomes(model)).allMatch(outcome -> outcome.meanWidth <= 1.5);
-    }
-  }
-
-  private static List<Outcome> getPlainBoundsOutcomes(String model) {
-    return PLAIN_BOUNDS_OUTCOMES.computeIfAbsent(model, _ -> simulatePlainBounds(model, RUN_COUNT));
-  }
-
-  private static List<Outcome> simulatePlainBounds(String model, int runCount) {
-    CompiledQuery query =
-        compileMeasure(formatPlainBounds(model + " regression, 10 covariates"), 1);
-    String measure = "unclamped %s regression, 10 covariates".formatted(model);
-
-    List<Outcome> outcomes =
-        simulateCohorts(measure, query, new TestPopulation(query.plan()), 50_000, runCount);
-
-    System.out.println(measure + ": " + formatOutcomes(outcomes, runCount));
-    return outcomes;
-  }
-
   /** Almost nobody is followed to day 1,095, so the last estimate must cover or have a reason. */
   @ParameterizedTest
   @ValueSource(ints = {5_000, 50_000, 1_000_000})
@@ -340,32 +278,6 @@ class CoverageTest {
     assertThat(outcomes.getFirst().releasedCount)
         .isGreaterThanOrEqualTo(cohortSize < 50_000 ? RUN_COUNT * 95 / 100 : RUN_COUNT);
     assertThat(outcomes).allMatch(x -> x.missCount <= computeMissLimit(x.releasedCount));
-  }
-
-  /** The bounds of {@code bmi} clamp too few values to be certain of, in most cohorts. */
-  @Test
-  void intervalThatClampingWidensSeveralfoldHasANote() {
-    CompiledQuery query = compileVariant("logistic regression, 10 covariates, plain bounds", 1);
-    var population = new TestPopulation(query.plan());
-    var random = new SplittableRandom(1);
-    int wideCount = 0;
-
-    for (int run = 0; run < 10; run++) {
-      JsonNode cell =
-          population.releaseCell(query, TestPopulation.sampleWeights(50_000, random), random);
-
-      for (int index = 0; index < cell.get("coefficients").size(); index++) {
-        double halfWidth =
-            getInterval(cell, index).get(1).asDouble() - getEstimate(cell, index).asDouble();
-        if (halfWidth > 2 * 1.96 * cell.get("standard_errors").get(index).asDouble()) {
-          assertThat(cell.path("note").asString(""))
-              .as("%s", cell)
-              .contains("confidence_intervals");
-          wideCount++;
-        }
-      }
-    }
-    assertThat(wideCount).isPositive();
   }
 
   /** Almost every unit is at the lower bound of {@code x}, so the noise hides its variance. */
@@ -384,50 +296,14 @@ class CoverageTest {
     assertThat(cell.get("warning").asString()).contains("narrow a number's min and max");
   }
 
-  /** The two numbers are collinear, so both coefficients are null. */
-  @Test
-  void intervalAllowsForClampingOfACovariateWithANullCoefficient() {
-    CompiledQuery query =
-        compileMeasure(
-            "{type: logistic_regression, outcome: event, covariates: {male: male,"
-                + " x: {value: age, min: 20, max: 89}, y: {value: age + 1, min: 21, max: 90}}}",
-            EXACT_EPSILON);
-
-    JsonNode cell =
-        new TestPopulation(query.plan())
-            .releaseCell(query, person -> person < 2_000 ? 1 : 0, new SplittableRandom(1));
-
-    assertThat(cell.at("/coefficients/2").isNull()).as("%s", cell).isTrue();
-    assertThat(cell.at("/coefficients/3").isNull()).as("%s", cell).isTrue();
-    assertThat(cell.at("/confidence_intervals/1/1").asDouble())
-        .isGreaterThan(
-            cell.at("/coefficients/1").asDouble()
-                + 1.961 * cell.at("/standard_errors/1").asDouble());
-  }
-
   /** Two pairs of covariates are nearly collinear, and the model lacks strong interactions. */
   @ParameterizedTest
-  @CsvSource({"true, 100, 180", "true, 80, 200", "false, 80, 200"})
+  @CsvSource({"true, 100, 180", "true, 80, 200", "false, 100, 180", "false, 80, 200"})
   void intervalsCoverInAMisspecifiedModelOfCorrelatedCovariates(
       boolean winsorizes, int min, int max) {
     assertThat(simulateMisspecifiedModel(winsorizes, min, max))
         .allMatch(outcome -> outcome.releasedCount >= 0.95 * RUN_COUNT)
         .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount));
-  }
-
-  @Test
-  void releasedIntervalsCoverInAMisspecifiedModelWithNarrowBounds() {
-    assertThat(NARROW_BOUNDS_OUTCOMES.get())
-        .allMatch(outcome -> outcome.releasedCount >= 0.4 * RUN_COUNT)
-        .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount));
-  }
-
-  @ExpectedToFail(
-      value = "A coefficient is null if clamping can bias it by over three half-widths",
-      withExceptions = AssertionError.class)
-  @Test
-  void misspecifiedModelWithNarrowBoundsIsReleased() {
-    assertThat(NARROW_BOUNDS_OUTCOMES.get()).allMatch(x -> x.releasedCount >= 0.95 * RUN_COUNT);
   }
 
   private static List<Outcome> simulateMisspecifiedModel(boolean winsorizes, int min, int max) {
@@ -446,7 +322,7 @@ class CoverageTest {
             1);
 
     return simulateCohorts(
-        "Cox regression, correlated covariates" + (winsorizes ? " from " + min : ", unclamped"),
+        "Cox regression, correlated covariates from " + min,
         query,
         new TestPopulation(query.plan()),
         200_000,
@@ -473,107 +349,6 @@ class CoverageTest {
     assertThat(outcomes)
         .anyMatch(x -> x.releasedCount > 0.05 * RUN_COUNT && x.releasedCount < 0.5 * RUN_COUNT)
         .allMatch(x -> x.missCount <= computeStrictMissLimit(x.releasedCount, x.releasedCount));
-  }
-
-  /** The bounds clamp from a quarter of the values to almost none. */
-  @ParameterizedTest
-  @CsvSource({
-    "cost, 0, 10000",
-    "cost, 0, 20000",
-    "cost, 0, 50000",
-    "cost, 0, 100000",
-    "cost, 0, 200000",
-    "pressure, 100, 150",
-    "pressure, 90, 170",
-    "pressure, 80, 185"
-  })
-  void clampedMeanCoversTheUnclampedOneOrHasAReason(String value, int min, int max) {
-    CompiledQuery query =
-        compileMeasure("{type: mean, value: %s, min: %d, max: %d}".formatted(value, min, max), 1);
-    var population = new TestPopulation(query.plan());
-    double expected =
-        populationValues
-            .get(value.equals("cost") ? "mean of a long tail" : "mean")
-            .at("/values/0")
-            .asDouble();
-    var random = new SplittableRandom(max);
-
-    for (int cohortSize : COHORT_SIZES) {
-      int nullCount = 0;
-      int missCount = 0;
-      for (int run = 0; run < RUN_COUNT; run++) {
-        JsonNode cell =
-            population.releaseCell(query, TestPopulation.sampleWeights(cohortSize, random), random);
-        JsonNode interval = cell.path("confidence_interval");
-        assertThat(interval.isArray() || cell.has("warning"))
-            .as("%s gives a reason", cell)
-            .isTrue();
-        nullCount += interval.isArray() ? 0 : 1;
-        missCount +=
-            interval.isArray()
-                    && (expected < interval.get(0).asDouble()
-                        || expected > interval.get(1).asDouble())
-                ? 1
-                : 0;
-      }
-      System.out.printf(
-          "mean of %s in %d to %d, %d persons: %d null, %d misses%n",
-          value, min, max, cohortSize, nullCount, missCount);
-      assertThat(missCount).isLessThanOrEqualTo(computeMissLimit(RUN_COUNT - nullCount));
-    }
-  }
-
-  /**
-   * Draws each number's bounds at random, from wide ones to those that clamp a third of the values.
-   * R's fit is to the values without bounds.
-   */
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "linear | outcome: %s | 200",
-        "logistic | outcome: event | 12",
-        "poisson | time: days, event: died, max: 730 | 12",
-        "cox | time: days, event: died, bins: [0, 60, 180, 365, 730] | 12"
-      })
-  void clampedFitCoversTheUnclampedOneOrHasAReason(String model, String fields, int runCount) {
-    var random = new SplittableRandom(model.hashCode());
-    Coverage total = Coverage.EMPTY;
-    int estimateCount = 0;
-    for (int design = 0; design < 12; design++) {
-      String pressure = drawBounds("pressure", 134, 17, random);
-      String text =
-          "{type: %s_regression, %s, covariates: {age: %s, male: male, x: %s}}"
-              .formatted(
-                  model,
-                  fields.formatted(pressure),
-                  drawBounds("age", 55, 12, random),
-                  model.equals("linear")
-                      ? "{value: cost, min: 0, max: %d}".formatted(10_000 << random.nextInt(4))
-                      : pressure);
-      CompiledQuery query = compileMeasure(text, 1);
-      int cohortSize = List.of(10_000, 50_000, 1_000_000).get(design % 3);
-      List<Outcome> outcomes =
-          simulateCohorts(
-              "unclamped " + model, query, new TestPopulation(query.plan()), cohortSize, runCount);
-      System.out.println(text + ", " + cohortSize + ": " + formatOutcomes(outcomes, runCount));
-      for (Outcome outcome : outcomes) {
-        var coverage = new Coverage(outcome.releasedCount, outcome.missCount);
-        assertThat(coverage).as("%s, %d persons", text, cohortSize).matches(Coverage::isNominal);
-        total = total.addRuns(coverage);
-        estimateCount += runCount;
-      }
-    }
-    assertThat(total).matches(Coverage::isNominal);
-    assertThat(total.releasedCount()).isGreaterThan(estimateCount / 4);
-  }
-
-  private static String drawBounds(String name, int centre, int spread, SplittableRandom random) {
-    return "{value: %s, min: %d, max: %d}"
-        .formatted(
-            name,
-            centre - random.nextInt(spread, 4 * spread),
-            centre + random.nextInt(spread, 4 * spread));
   }
 
   /** A Newton fit reads the whole cohort in each step, so one with many columns gets fewer runs. */
@@ -620,7 +395,7 @@ class CoverageTest {
           missCount += lower <= value && value <= upper ? 0 : 1;
           width += (upper - lower) / expectedWidth;
         } else {
-          assertThat(cell.get("suppressed").asBoolean() || cell.has("warning"))
+          assertThat(cell.get("suppressed").asBoolean() || cell.findValue("warning") != null)
               .as("%s gives a reason", cell)
               .isTrue();
         }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.query.simulation.PlaintextTally;
 import tools.jackson.databind.JsonNode;
 
@@ -86,6 +87,10 @@ class EstimatorTest {
 
     assertThat(cell.get("coefficients").isNull()).as("%s", cell).isTrue();
     assertThat(cell.get("warning").asString()).contains(reason);
+    if (compileMeasure(measure, epsilon).mechanism().fits().isEmpty()) {
+      assertThat(cell.get("warning").asString())
+          .doesNotContain(reason.equals("collinear") ? "too small" : "collinear");
+    }
   }
 
   @ParameterizedTest
@@ -130,7 +135,9 @@ class EstimatorTest {
         .allMatch(x -> first.get(x).isNull());
     assertThat(cell.at("/intervals/1/survival").asDouble()).isBetween(0.99, 0.9999);
     assertThat(List.of("at_risk", "events")).allMatch(x -> cell.at("/intervals/1/" + x).isNull());
-    assertThat(cell.get("warning").asString()).contains("too few events");
+    assertThat(first.get("warning").asString()).contains("too few events");
+    assertThat(cell.findValues("warning")).hasSize(1);
+    assertThat(cell.at("/intervals/1/suppressed").asBoolean()).isFalse();
   }
 
   @Test
@@ -141,6 +148,9 @@ class EstimatorTest {
     assertThat(cell.findValues("survival"))
         .extracting(JsonNode::isNull)
         .containsExactly(false, true);
+    assertThat(cell.at("/intervals/1/warning").asString())
+        .contains("still followed")
+        .doesNotContain("too few events");
   }
 
   /** Everyone dies or is censored on day 30, so the estimate at that edge is the share alive. */
@@ -207,6 +217,10 @@ class EstimatorTest {
     assertThat(cell.path("mean").isNull()).isEqualTo(advice != null);
     assertThat(cell.has("warning")).isEqualTo(advice != null);
     assertThat(cell.has("clamped_mean")).isEqualTo(advice != null);
+    assertThat(cell.get("standard_deviation").isNumber()).isTrue();
+    assertThat(
+            cell.path("estimand").asString("").contains("clamped to [%d, %d]".formatted(min, max)))
+        .isEqualTo(!value.startsWith("LEAST"));
     if (advice != null) {
       assertThat(cell.get("warning").asString()).contains(advice);
     }
@@ -224,6 +238,71 @@ class EstimatorTest {
     assertThat(clamped.get("xtx").isNull()).isTrue();
     assertThat(clamped.get("warning").asString()).contains("'outcome' above max; raise max");
     assertThat(releaseCell(measure.formatted(220), 1).has("warning")).isFalse();
+  }
+
+  @Test
+  void heavilyClampedCovariateLosesOnlyItsOwnCoefficientAndTheIntercept() {
+    JsonNode cell =
+        releaseCell(
+            "{type: logistic_regression, outcome: event, covariates: {male: male, age: {value: age, min: 20, max: 50}}}",
+            1);
+
+    assertThat(cell.get("coefficients"))
+        .extracting(JsonNode::isNull)
+        .containsExactly(true, false, true);
+    assertThat(cell.at("/clamped_shares/2").asDouble()).isCloseTo(39 / 70.0, within(0.03));
+    assertThat(cell.get("warning").asString()).contains("'age' above max; raise max");
+  }
+
+  /** In a study of 12 measures, 214 events are just above their threshold. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 0.11, 0.12})
+  void intervalNearTheThresholdStaysFarFromZero(double epsilon) {
+    CompiledQuery query = compileMeasure("rate", epsilon);
+    var random = new SplittableRandom(1);
+
+    List<JsonNode> cells =
+        Stream.generate(() -> releaseCells(query, new long[] {4861 - 214, 214}, random).get(0))
+            .limit(200)
+            .filter(cell -> cell.has("rate"))
+            .toList();
+
+    assertThat(cells)
+        .isNotEmpty()
+        .allMatch(x -> x.at("/confidence_interval/0").asDouble() > 0.4 * x.get("rate").asDouble());
+  }
+
+  /** The reference level and the contrast of two other levels do not depend on the coding. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "type: logistic_regression, outcome: event",
+        "type: linear_regression, outcome: {value: pressure, min: 50, max: 300}",
+        "type: poisson_regression, time: days, event: died, max: 730",
+        "type: cox_regression, time: days, event: died, bins: [0, 30]"
+      })
+  void covarianceGivesTheErrorOfAContrast(String model) {
+    String measure = "{" + model + ", covariates: {male: male, age: \"CASE %s END\"}}";
+    JsonNode cell =
+        releaseCell(
+            measure.formatted("WHEN age < 40 THEN 'a' WHEN age < 65 THEN 'b' ELSE 'c'"),
+            EXACT_EPSILON);
+    JsonNode recoded =
+        releaseCell(
+            measure.formatted(
+                "WHEN age BETWEEN 40 AND 64 THEN 'b' WHEN age < 40 THEN 'a' ELSE 'c'"),
+            EXACT_EPSILON);
+
+    int last = cell.get("terms").size() - 1;
+    JsonNode matrix = cell.get("covariance");
+    double variance =
+        matrix.get(last).get(last).asDouble()
+            + matrix.get(last - 1).get(last - 1).asDouble()
+            - 2 * matrix.get(last).get(last - 1).asDouble();
+    assertThat(Math.sqrt(variance) / recoded.get("standard_errors").get(last).asDouble())
+        .isCloseTo(1, within(model.matches(".*(poisson|cox).*") ? 0.05 : 1e-6));
+    assertThat(Math.sqrt(matrix.get(last).get(last).asDouble()))
+        .isCloseTo(cell.get("standard_errors").get(last).asDouble(), within(1e-8));
   }
 
   @ParameterizedTest

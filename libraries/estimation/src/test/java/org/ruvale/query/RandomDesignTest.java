@@ -20,8 +20,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.ruvale.query.measure.Measure;
 import org.ruvale.query.simulation.PlaintextRecord;
 import tools.jackson.databind.JsonNode;
 
@@ -100,10 +98,9 @@ class RandomDesignTest {
                   };
               return Map.of("cost", Math.min(1_000_000, Math.round(value)));
             });
-    String measure =
-        "{type: mean, value: cost, min: %d, max: %d}"
-            .formatted(
-                seed % 3 == 2 ? 4000 : 0, random.nextInt(6000, seed % 3 == 2 ? 7000 : 40_000));
+    int min = seed % 3 == 2 ? 4000 : 0;
+    int max = random.nextInt(6000, seed % 3 == 2 ? 7000 : 40_000);
+    String measure = "{type: mean, value: cost, min: %d, max: %d}".formatted(min, max);
     int[] sizes = {1_000, 2_000, 5_000, 20_000, 500_000};
 
     assertThat(
@@ -112,7 +109,7 @@ class RandomDesignTest {
                 records,
                 sizes,
                 "/confidence_interval",
-                computeMean(records.stream())))
+                computeClampedMean(records.stream(), min, max)))
         .as(measure)
         .allMatch(Coverage::isNominal);
   }
@@ -178,25 +175,8 @@ class RandomDesignTest {
                 records,
                 new int[] {500, 1_000},
                 "/confidence_interval",
-                computeMean(records.stream()) - 120))
+                computeClampedMean(records.stream(), 120, 200) - 120))
         .allMatch(x -> x.releasedCount() > 0)
-        .allMatch(Coverage::isNominal);
-  }
-
-  @Test
-  void meanCoversBesideAFewExtremeValues() {
-    List<PlaintextRecord> records =
-        createRecords(
-            new SplittableRandom(1),
-            x -> Map.of("cost", x.nextInt(500) == 0 ? 1_000_000L : x.nextLong(4000, 6000)));
-
-    assertThat(
-            simulateCohorts(
-                compileMeasure("{type: mean, value: cost, min: 0, max: 8000}", 1),
-                records,
-                new int[] {5_000},
-                "/confidence_interval",
-                computeMean(records.stream())))
         .allMatch(Coverage::isNominal);
   }
 
@@ -210,7 +190,7 @@ class RandomDesignTest {
             x ->
                 Map.of(
                     "cost", x.nextDouble() < outlierShare ? 1_000_000L : x.nextLong(1000, 8100)));
-    double expected = computeMean(records.stream());
+    double expected = computeClampedMean(records.stream(), 0, 8000);
     int[] sizes = {1_000, 3_000, 10_000, 30_000, 100_000};
 
     Map.of("cost, min: 0, max: 8000", expected, "0 - cost, min: -8000, max: 0", -expected)
@@ -227,34 +207,6 @@ class RandomDesignTest {
                 .allMatch(Coverage::isNominal));
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "{aggregate: first, value: cost} | v > 3 | 999900",
-        "{aggregate: first, value: cost} | v BETWEEN 3 AND 5000 | 4900",
-        "{aggregate: sum, value: cost} | TRUE | 999900",
-        "{aggregate: max, value: CASE WHEN end_date > index.start_date THEN 2 * cost END} | TRUE | 1999900",
-        "{aggregate: index, value: \"COALESCE(cost, 1000 * (end_date - start_date))\"} | TRUE | 999900",
-        "{aggregate: max, value: cost + (end_date - start_date)} | TRUE | 999900",
-        "{aggregate: count} | TRUE | 0",
-        "{aggregate: index, value: end_date - start_date} | TRUE | 0",
-        "{aggregate: sum, value: end_date - index.start_date} | TRUE | 0"
-      })
-  void declaredExcessFollowsFromNumberColumnsOnly(String variable, String cohort, double expected) {
-    String query =
-        "{index: {select: first}, variables: {v: %s}, cohort: %s, measure: {type: mean, value: v, min: 0, max: 100}, epsilon: 1}"
-            .formatted(variable, cohort);
-    var mean =
-        (Measure.Mean) TestQueries.COMPILER.compile(query).study().entries().getFirst().measure();
-
-    assertThat(mean.excesses().getLast().declaredExcess()).isEqualTo(expected);
-  }
-
-  @ExpectedToFail(
-      value =
-          "The dictionary does not bound a duration, and the noise hides a few values above max",
-      withExceptions = AssertionError.class)
   @Test
   void meanCoversBesideAFewExtremeDurations() {
     List<PlaintextRecord> records =
@@ -271,7 +223,8 @@ class RandomDesignTest {
                 records,
                 new int[] {5_000},
                 "/confidence_interval",
-                computeMean(records.stream())))
+                computeClampedMean(records.stream(), 0, 20)))
+        .allMatch(x -> x.releasedCount() == RUN_COUNT)
         .allMatch(Coverage::isNominal);
   }
 
@@ -287,8 +240,8 @@ class RandomDesignTest {
               return Map.of("sex", sex, "cost", isExtreme ? 1_000_000L : x.nextLong(4000, 6000));
             });
     double expected =
-        computeMean(records.stream().filter(x -> x.values().get("sex") == 1))
-            - computeMean(records.stream().filter(x -> x.values().get("sex") == 0));
+        computeClampedMean(records.stream().filter(x -> x.values().get("sex") == 1), 0, 8000)
+            - computeClampedMean(records.stream().filter(x -> x.values().get("sex") == 0), 0, 8000);
 
     assertThat(
             simulateCohorts(
@@ -304,10 +257,7 @@ class RandomDesignTest {
         .allMatch(Coverage::isNominal);
   }
 
-  /** The extreme costs have an average outcome, so they determine the slope without bounds. */
-  @ExpectedToFail(
-      value = "The noise hides a few values of a covariate far above max",
-      withExceptions = AssertionError.class)
+  /** The extreme costs have an average outcome, so they would determine a slope without bounds. */
   @Test
   void linearFitCoversBesideAFewExtremeCovariateValues() {
     List<PlaintextRecord> records =
@@ -319,11 +269,11 @@ class RandomDesignTest {
               return Map.of(
                   "cost", x.nextInt(1000) == 0 ? 1_000_000L : cost, "systolic_bp", pressure);
             });
-    double meanCost = computeMean(records.stream());
+    double meanCost = computeClampedMean(records.stream(), 0, 8000);
     double sumOfProducts = 0;
     double sumOfSquares = 0;
     for (PlaintextRecord record : records) {
-      double deviation = record.values().get("cost") - meanCost;
+      double deviation = Math.min(8000, record.values().get("cost")) - meanCost;
       sumOfProducts += deviation * record.values().get("systolic_bp");
       sumOfSquares += deviation * deviation;
     }
@@ -338,6 +288,7 @@ class RandomDesignTest {
                 new int[] {20_000},
                 "/confidence_intervals/1",
                 sumOfProducts / sumOfSquares))
+        .allMatch(x -> x.releasedCount() == RUN_COUNT)
         .allMatch(Coverage::isNominal);
   }
 
@@ -355,6 +306,13 @@ class RandomDesignTest {
 
   private static double computeMean(Stream<PlaintextRecord> records) {
     return records.mapToLong(x -> x.values().get("cost")).average().orElseThrow();
+  }
+
+  private static double computeClampedMean(Stream<PlaintextRecord> records, long min, long max) {
+    return records
+        .mapToLong(x -> Math.clamp(x.values().get("cost"), min, max))
+        .average()
+        .orElseThrow();
   }
 
   private static List<Coverage> simulateCohorts(

@@ -89,6 +89,45 @@ class SmallCountTest {
     assertThat(result.at("/cells/0/count").asInt()).isEqualTo(PERSON_COUNT);
   }
 
+  /** The rare persons are at {@code max} in one cohort, and above it in the other. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 9})
+  void resultDoesNotShowThatAFewValuesAreClamped(int rareCount) {
+    String query =
+        VARIABLES
+            + "measure: {type: mean, value: 'CASE WHEN rare THEN %d WHEN age = 2 THEN 999 ELSE age END', min: 0, max: 90}";
+
+    assertThat(releaseResult(query.formatted(500), rareCount))
+        .isEqualTo(releaseResult(query.formatted(90), rareCount));
+  }
+
+  /** Otherwise the events minus the clamped persons would be the rare ones. */
+  @Test
+  void clampedShareDoesNotGiveAnExactCount() {
+    String query =
+        VARIABLES + "measure: {type: mean, value: age + 100 * rare_visits, min: 0, max: 90}";
+
+    assertThat(IntStream.range(11, 30))
+        .map(count -> releaseResult(query, count).at("/cells/0/clamped_share").asDouble())
+        .containsOnly(0.0067);
+  }
+
+  /** The rare persons are the only women with {@code x}. */
+  @ParameterizedTest
+  @ValueSource(strings = {"logistic", "linear"})
+  void covarianceIsNullIfAPairOfLevelsIsRare(String model) {
+    String query =
+        VARIABLES
+            + "measure: {type: %s_regression, outcome: age >= 50, covariates: {male: male, x: rare OR (male AND age BETWEEN 30 AND 70)}}"
+                .formatted(model);
+
+    assertThat(releaseResult(query, 5).at("/cells/0/coefficients"))
+        .hasSize(3)
+        .allMatch(JsonNode::isNumber);
+    assertThat(releaseResult(query, 5).at("/cells/0/covariance").isNull()).isTrue();
+    assertThat(releaseResult(query, 50).at("/cells/0/covariance")).hasSize(3);
+  }
+
   @Test
   void regressionCountIncludesTheLevelThatItsFitOmits() {
     String measure =

@@ -837,7 +837,7 @@ class TimeToEventCoverageTest {
           missCounts[index] +=
               bounds.get(0).asDouble() <= value && value <= bounds.get(1).asDouble() ? 0 : 1;
         } else {
-          assertThat(cell.get("suppressed").asBoolean() || cell.has("warning"))
+          assertThat(cell.get("suppressed").asBoolean() || cell.findValue("warning") != null)
               .as("%s gives a reason", cell)
               .isTrue();
         }

@@ -62,6 +62,18 @@ class TruncatedShareTest {
     assertThat(result.get("warning").asString()).contains("or more");
   }
 
+  /** The true share is 0.5%, which the noise hides. */
+  @Test
+  void hiddenShareIsBoundedByItsNoiseAndNotCalledLeftOut() {
+    List<JsonNode> results = releaseResults("TRUE", person -> person < 100 ? 3 : 1, 1);
+
+    assertThat(results).filteredOn(x -> coversShare(x, 100 / 20_200.0)).hasSize(RUN_COUNT);
+    assertThat(results)
+        .filteredOn(x -> x.at("/truncated_share_interval/1").asDouble() < 0.08)
+        .hasSizeGreaterThanOrEqualTo(RUN_COUNT * 9 / 10);
+    assertThat(results).noneMatch(x -> x.path("warning").asString("").contains("left out"));
+  }
+
   private static boolean coversShare(JsonNode result, double share) {
     JsonNode interval = result.get("truncated_share_interval");
     return interval.get(0).asDouble() <= share && share <= interval.get(1).asDouble();

@@ -11,10 +11,14 @@ import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.RegressionTerm;
 
 /**
- * The statistics that measure what clamping removes. Each clamped value has one vector, as a unit
- * exceeds at most one of its bounds. The outcome of a linear regression follows the covariates.
+ * The statistics that measure what clamping removes. Each clamped value has one vector: a
+ * remainder, and the capped excess at each bound. A clamped unit adds {@link #SENSITIVITY} to them
+ * together, so their sum counts those units. The outcome of a linear regression follows the
+ * covariates.
  */
 final class ExcessStatistics {
+  static final long SENSITIVITY = 1 << 16;
+
   private static final double MEAN_SHARE = 0.2;
   private static final double OUTCOME_SHARE = 0.1;
 
@@ -54,21 +58,26 @@ final class ExcessStatistics {
       var vector =
           new StatisticVector(
               value.prefix + "excess over the bounds",
-              Excess.SENSITIVITY,
+              SENSITIVITY,
               sectionWeight * value.share / sectionShare);
+      LinearForm remainder = LinearForm.ZERO;
+      int remainderRow = rows.size();
       for (Excess excess : value.excesses) {
-        long weight = excess.getCapWeight();
-        rows.add(
-            new Row(
-                vector,
-                LinearForm.sumProducts(excess.steps(), TRUE).times(weight / excess.stepCount())));
-        if (excess.getStatisticCount() > 1) {
-          rows.add(
-              new Row(vector, LinearForm.sumProducts(excess.exceedsCap(), TRUE).times(weight)));
-        }
+        LinearForm sum = LinearForm.sumProducts(excess.steps(), TRUE).times(getStepWeight(excess));
+        rows.add(new Row(vector, sum));
+        remainder =
+            remainder
+                .plus(LinearForm.sumProducts(excess.isPositive(), TRUE), SENSITIVITY)
+                .plus(sum, -1);
       }
+      rows.add(remainderRow, new Row(vector, remainder));
     }
     return new Section(rows, section.thresholdedCounts(), section.flags());
+  }
+
+  /** Returns what one of {@link Excess#steps} adds to its row. */
+  static long getStepWeight(Excess excess) {
+    return SENSITIVITY / excess.stepCount();
   }
 
   private void addTerms(List<RegressionTerm> terms, double totalShare) {

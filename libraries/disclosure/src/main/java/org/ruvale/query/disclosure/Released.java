@@ -42,6 +42,16 @@ public record Released(
     return thresholds.getUnitLimit();
   }
 
+  /** Returns the units that prove the minimum cell size without noise. */
+  public long getMinUnitCount() {
+    return (long) thresholds.getMinCellSize() * thresholds.getUnitLimit();
+  }
+
+  /** Whether a count that is only derivable needs no threshold, because its noise hides it. */
+  public boolean hidesSmallCount(double noiseVariance) {
+    return Math.sqrt(noiseVariance) >= thresholds.getMinCellSize();
+  }
+
   public Noise getNoise(int index) {
     return release.statistics().get(index).noise();
   }

@@ -32,7 +32,7 @@ final class CohortTables {
       OptionalLong shownCount,
       Released released,
       ArrayNode table) {
-    long minimum = (long) released.thresholds().getMinCellSize() * released.getDesignEffect();
+    long minimum = released.getMinUnitCount();
     long unit = hasGroups ? GROUPED_COUNT_ROUNDING : 1;
     int end = steps.size() + 1;
     int nextShown = end;

@@ -2,6 +2,7 @@ package org.ruvale.query.result;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.math.RoundingMode;
 import org.ruvale.query.disclosure.Released;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -61,7 +62,22 @@ final class Estimates {
 
   /** Adds {@code text} to the cell's {@code note}. */
   static void appendNote(ObjectNode cell, String text) {
-    cell.put("note", cell.has("note") ? cell.get("note").asString() + "; " + text : text);
+    appendText(cell, "note", text);
+  }
+
+  static void appendText(ObjectNode cell, String field, String text) {
+    cell.put(field, cell.has(field) ? cell.get(field).asString() + "; " + text : text);
+  }
+
+  /** Rounds to two significant digits, since more would give the counts; NaN becomes null. */
+  static JsonNode formatShare(double share, RoundingMode mode) {
+    return Double.isNaN(share)
+        ? JSON.nullNode()
+        : formatExact(BigDecimal.valueOf(share).round(new MathContext(2, mode)));
+  }
+
+  static String formatPercent(JsonNode share) {
+    return share.decimalValue().movePointRight(2).toPlainString() + "%";
   }
 
   /** Rounds to ten significant digits; a value that is not finite becomes null. */

@@ -11,9 +11,12 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.hipparchus.linear.EigenDecompositionSymmetric;
 import org.hipparchus.linear.RealMatrix;
+import org.ruvale.query.disclosure.MomentCounts;
 import org.ruvale.query.disclosure.RegressionMoments;
 import org.ruvale.query.disclosure.RegressionMoments.Contrast;
 import org.ruvale.query.disclosure.Released;
@@ -51,8 +54,12 @@ final class LinearEstimator {
     RELEASABLE
   }
 
-  /** The columns in the fit, and for each column and the outcome whether it may be shown. */
-  private record Selection(List<Integer> fitted, boolean[] isShown, boolean omitsNumber) {}
+  /**
+   * The columns in the fit, and for each column and the outcome whether it may be shown.
+   *
+   * @param omittedNumber a number's column that is not in the fit, which leaves the rest unadjusted
+   */
+  private record Selection(List<Integer> fitted, boolean[] isShown, OptionalInt omittedNumber) {}
 
   private final Measure.LinearRegression measure;
   private final RegressionMoments moments;
@@ -100,23 +107,18 @@ final class LinearEstimator {
     }
     boolean[] isShown = selection.isShown;
     List<Integer> fitted = selection.fitted;
-    boolean showsMoments =
-        released.flags().getFirst()
-            && Booleans.countTrue(isShown) == size + 1
-            && MomentCounts.provesAllMinimums(moments, released);
+    boolean hasLevelPairs = released.flags().getFirst() && Booleans.countTrue(isShown) == size + 1;
+    boolean showsMoments = hasLevelPairs && MomentCounts.provesAllMinimums(moments, released);
     cell.putNull("xtx").putNull("xty").putNull("yty");
     if (showsMoments) {
       writeMoments(gram, cell);
     }
     int[] indexes = Ints.toArray(fitted);
-    if (!isShown[size] || selection.omitsNumber) {
-      RegressionFit.writeNoFit(
-          cell,
-          null,
-          "the cohort is too small for this epsilon: too few values of a term are far from its min or"
-              + " from its max; narrow them");
+    if (!isShown[size] || selection.omittedNumber.isPresent()) {
+      int column = isShown[size] ? selection.omittedNumber.getAsInt() : size;
+      RegressionFit.writeNoFit(cell, null, explainRareColumn(column, released));
     } else if (released.values()[0] <= size || !isStable(scaled, fitted, released)) {
-      RegressionFit.writeNoFit(cell, null, Estimates.UNSTABLE_FIT);
+      RegressionFit.writeNoFit(cell, null, explainInstability(scaled, fitted, released));
     } else {
       // A column outside the fit has the coefficient 0, which merges its few units with the rest.
       RealMatrix inverse = createRealMatrix(size, size);
@@ -131,17 +133,60 @@ final class LinearEstimator {
       }
       int[] shownIndexes =
           IntStream.range(0, size).map(i -> isShown[i] && fitted.contains(i) ? i : -1).toArray();
-      fitModel(scaled, inverse, fitted.size(), shownIndexes, released).writeFit(cell, null);
-      RegressionClamping.adjustCell(
-          terms.subList(1, terms.size()), describeFit(scaled, inverse), released, cell);
+      fitModel(scaled, inverse, fitted.size(), shownIndexes, released)
+          .writeFit(cell, null, column -> explainRareColumn(column, released));
     }
-    if (!showsMoments && !cell.has("warning")) {
-      cell.put(
-          "warning",
-          "xtx, xty and yty are null: some pair of levels has too few persons, or too few values"
-              + " within a level are far from a number's min or from its max, or too few differ"
-              + " from its two usual values or from another term");
+    double outcomeMean = scaled.getEntry(0, size) / scaled.getEntry(0, 0);
+    double variance =
+        scaled.getEntry(size, size) / scaled.getEntry(0, 0) - outcomeMean * outcomeMean;
+    new ClampedValues(released, cell)
+        .writeCovariates(measure.covariates())
+        .writeOutcome(measure.outcome(), Math.sqrt(Math.max(0, variance)) * getUnitScale(size));
+    if (!showsMoments) {
+      // The inverse of the covariance is a multiple of X'X.
+      cell.putNull("covariance");
+      if (!cell.has("warning")) {
+        cell.put(
+            "warning",
+            "xtx, xty, yty and covariance are null: "
+                + (hasLevelPairs
+                    ? "they would count the few persons whose number differs from its bound, its"
+                        + " usual values or another term; give that number bins"
+                    : "some pair of levels has too few persons for this epsilon; merge levels"));
+      }
     }
+  }
+
+  /** Returns why {@code column} may not be shown. The intercept depends on all references. */
+  private String explainRareColumn(int column, Released released) {
+    Optional<RegressionTerm> rareReference =
+        IntStream.range(1, terms.size())
+            .filter(term -> column == 0 || term == columns.get(column).contrast.term())
+            .filter(
+                term -> measureSupport(new Contrast(term, 0), true, released) != Support.RELEASABLE)
+            .mapToObj(terms::get)
+            .findFirst();
+    RegressionTerm term = rareReference.orElse(terms.get(columns.get(column).contrast.term()));
+    if (term.isNumber()) {
+      return ("the cohort is too small for this epsilon: too few values of '%s' are far from its %s;"
+              + " narrow its min and max")
+          .formatted(term.name(), rareReference.isPresent() ? "max" : "min");
+    }
+    return "%s of '%s' has too few persons for this epsilon; merge levels, or raise epsilon"
+        .formatted(rareReference.isPresent() ? "the reference level" : "a level", term.name());
+  }
+
+  private String explainInstability(RealMatrix gram, List<Integer> fitted, Released released) {
+    var termNames = new ArrayList<String>();
+    for (int column : fitted.subList(1, fitted.size())) {
+      RegressionTerm term = terms.get(columns.get(column).contrast.term());
+      if (!term.isDiscrete() && !isStable(gram, List.of(0, column), released)) {
+        return NullCoefficients.describeHiddenNumber(term.name());
+      }
+      termNames.add(term.name());
+    }
+    int[] indexes = Ints.toArray(fitted);
+    return NullCoefficients.explainInstability(gram.getSubMatrix(indexes, indexes), termNames);
   }
 
   /** A level with less than {@code minSupport} is merged with its term's reference. */
@@ -149,7 +194,7 @@ final class LinearEstimator {
     boolean[] isShown = new boolean[size + 1];
     var fitted = new ArrayList<>(List.of(0));
     boolean hasReferences = true;
-    boolean omitsNumber = false;
+    OptionalInt omittedNumber = OptionalInt.empty();
     for (int first = 1, end; first <= size; first = end) {
       int term = columns.get(first).contrast.term();
       end = first + (terms.get(term).isMultilevel() ? terms.get(term).levels().size() - 1 : 1);
@@ -165,12 +210,14 @@ final class LinearEstimator {
           fitted.add(column);
         }
         // Only an indicator's sum bounds how much the fit changes without its column.
-        omitsNumber |= !terms.get(term).isDiscrete() && !fitted.contains(column) && column < size;
+        if (!terms.get(term).isDiscrete() && !fitted.contains(column) && column < size) {
+          omittedNumber = OptionalInt.of(column);
+        }
         needsReference &= !isSupported;
       }
     }
     isShown[0] = hasReferences;
-    return new Selection(fitted, isShown, omitsNumber);
+    return new Selection(fitted, isShown, omittedNumber);
   }
 
   /** Judges a level's units, or the distance of a number's values from one of its bounds. */
@@ -303,14 +350,20 @@ final class LinearEstimator {
         residualSum += Math.abs(score) / (isIndicator(column) ? 1 : 2);
       }
     }
-    RegressionClamping.Fit description = describeFit(gram, inverse);
     residualSum *= getUnitScale(size);
-    double interceptBias = residualSum / description.totalWeight();
+    double count = gram.getEntry(0, 0);
+    double interceptBias = residualSum / count;
     for (int index = 1; index < size; index++) {
-      RegressionClamping.Column column = description.columns().get(index - 1);
-      double bias = column.getInfluence() * residualSum;
+      Column column = columns.get(index);
+      double scale = getUnitScale(index);
+      double low = isIndicator(index) ? 0 : -1;
+      double mean = Math.clamp(gram.getEntry(0, index) / count, low, 1);
+      // The residuals may all be those of the units that are farthest from the column's mean.
+      double bias =
+          inverse.getEntry(index, index) * Math.max(mean - low, 1 - mean) / scale * residualSum;
       widenVariance(fit.covariance(), index, bias);
-      interceptBias += bias * column.meanMagnitude();
+      interceptBias +=
+          bias * Math.abs(mean * scale + column.unit.multiply(column.shift).doubleValue());
     }
     widenVariance(fit.covariance(), 0, interceptBias);
   }
@@ -323,28 +376,6 @@ final class LinearEstimator {
       double exponent = Math.ceil(StrictMath.log(ratio) / StrictMath.log(VARIANCE_ROUNDING_RATIO));
       covariance.multiplyEntry(index, index, StrictMath.pow(VARIANCE_ROUNDING_RATIO, exponent));
     }
-  }
-
-  /** Converts the scaled {@code gram} and {@code inverse} to the variables' own units. */
-  private RegressionClamping.Fit describeFit(RealMatrix gram, RealMatrix inverse) {
-    double count = gram.getEntry(0, 0);
-    var described = new ArrayList<RegressionClamping.Column>();
-    for (int index = 1; index < size; index++) {
-      Column column = columns.get(index);
-      double scale = getUnitScale(index);
-      double low = isIndicator(index) ? 0 : -1;
-      double mean = Math.clamp(gram.getEntry(0, index) / count, low, 1);
-      described.add(
-          new RegressionClamping.Column(
-              inverse.getEntry(index, index) / scale / scale,
-              (1 - low) * scale,
-              Math.max(mean - low, 1 - mean) * scale,
-              Math.abs(mean * scale + column.unit.multiply(column.shift).doubleValue())));
-    }
-    double outcomeMean = gram.getEntry(0, size) / count;
-    double variance = gram.getEntry(size, size) / count - outcomeMean * outcomeMean;
-    return new RegressionClamping.Fit(
-        described, count, Math.sqrt(Math.max(0, variance)) * getUnitScale(size), _ -> 1);
   }
 
   /** Whether a column's scaled values are 0 and 1, rather than from -1 to 1. */

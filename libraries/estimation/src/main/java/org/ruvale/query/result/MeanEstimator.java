@@ -12,8 +12,10 @@ import org.hipparchus.linear.LUDecomposition;
 import org.hipparchus.linear.MatrixUtils;
 import org.hipparchus.linear.RealMatrix;
 import org.ruvale.query.disclosure.MeasureStatistics;
+import org.ruvale.query.disclosure.MeasuredExcess;
 import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.BoundedValue;
+import org.ruvale.query.measure.Excess;
 import org.ruvale.query.measure.Measure;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -83,17 +85,33 @@ final class MeanEstimator {
     cell.put("count", Math.round(n));
     cell.set("mean", formatNumber(min + span * mean));
     cell.set("standard_deviation", formatNumber(span * Math.sqrt(variance)));
-    cell.set(
-        "confidence_interval",
-        formatNumbers(
-            min + span * Math.max(0, correctBound(mean - halfWidth, -1, n, released)),
-            min + span * Math.min(1, correctBound(mean + halfWidth, 1, n, released))));
-    ClampingBias.adjustCell(measure, released, cell);
+    cell.putNull("confidence_interval");
+    double[] bounds = {
+      correctBound(mean - halfWidth, -1, n, released),
+      correctBound(mean + halfWidth, 1, n, released)
+    };
+    if (!measure.excesses().isEmpty()) {
+      double deviation = span * Math.sqrt(variance);
+      MeasuredExcess measured =
+          new ClampedValues(released, cell).writeMean(value, measure.excesses(), deviation);
+      // Near the limit of the excess, a mean is released if its sample has few extreme values.
+      for (Excess excess : measure.excesses()) {
+        bounds[(excess.sign() + 1) / 2] +=
+            excess.sign()
+                * measured.getSelectionStrength(excess, deviation)
+                * NORMAL_QUANTILE
+                * Math.sqrt(variance / effectiveCount);
+      }
+    }
+    if (cell.hasNonNull("mean")) {
+      cell.set(
+          "confidence_interval",
+          formatNumbers(min + span * Math.max(0, bounds[0]), min + span * Math.min(1, bounds[1])));
+    }
     double varianceNoise =
         released.propagateNoise(
             moments.preMultiply(new double[] {(mean * mean - variance) / n, -2 * mean / n, 1 / n}));
-    if (cell.hasNonNull("standard_deviation")
-        && variance < MIN_SIGNAL_TO_NOISE * Math.sqrt(varianceNoise)) {
+    if (variance < MIN_SIGNAL_TO_NOISE * Math.sqrt(varianceNoise)) {
       cell.putNull("standard_deviation");
       Estimates.appendNote(
           cell, "standard_deviation is null: the noise hides it; narrow min and max");

@@ -25,7 +25,8 @@ record MeasureRows(JsonNode result, JsonNode query, JsonNode measure) {
       Map.of(
           "count", "count",
           "rate", "count events rate" + INTERVAL,
-          "mean", "count mean standard_deviation" + INTERVAL + " clamped_mean",
+          "mean",
+              "count mean standard_deviation" + INTERVAL + " clamped_mean clamped_share estimand",
           "quantiles", "count probability quantile" + INTERVAL,
           "incidence", "count events person_years rate" + INTERVAL,
           "survival", "suppressed_counts from to at_risk events censored survival" + INTERVAL,
@@ -43,7 +44,7 @@ record MeasureRows(JsonNode result, JsonNode query, JsonNode measure) {
 
   /** Each is an element of the cell's array whose name is its plural. */
   private static final List<String> VECTOR_ELEMENTS =
-      List.of("quantile", "coefficient", "standard_error", "confidence_interval");
+      List.of("quantile", "coefficient", "standard_error", "confidence_interval", "clamped_share");
 
   /** The fields of a result that each row repeats. */
   private static final List<String> RESULT_FIELDS = List.of("truncated_share", "dummy_data");
@@ -54,6 +55,13 @@ record MeasureRows(JsonNode result, JsonNode query, JsonNode measure) {
     String ratio = RATIO_NAMES.get(getType());
     if (ratio != null) {
       columns.addAll(List.of(ratio, ratio + "_lower_95", ratio + "_upper_95"));
+    }
+    if (measure.has("covariates") && measure.findValue("min") != null) {
+      columns.add("clamped_share");
+      if (measure.path("outcome").has("min")) {
+        columns.add("outcome_clamped_share");
+      }
+      columns.add("estimand");
     }
     if (measure.has("standardize")) {
       columns.add("crude_rate");

@@ -44,10 +44,7 @@ final class NullTimeSelection {
       return;
     }
     if (entry.complete().equals(TRUE)) {
-      String warning = "time is null for some persons, who are left out";
-      cell.put(
-          "warning",
-          cell.has("warning") ? cell.get("warning").asString() + "; " + warning : warning);
+      Estimates.appendText(cell, "warning", "time is null for some persons, who are left out");
     }
     if (nullTime.event().isConstant()) {
       return;
@@ -136,6 +133,7 @@ final class NullTimeSelection {
       List.of("rate", "survival", "confidence_interval").stream()
           .filter(parent::has)
           .forEach(parent::putNull);
+      parent.remove("warning");
     }
     cell.put("warning", reason);
   }

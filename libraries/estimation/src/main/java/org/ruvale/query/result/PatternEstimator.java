@@ -2,12 +2,15 @@ package org.ruvale.query.result;
 
 import static java.util.Objects.requireNonNull;
 import static org.hipparchus.linear.MatrixUtils.createRealIdentityMatrix;
+import static org.hipparchus.linear.MatrixUtils.createRealMatrix;
+import static org.hipparchus.linear.MatrixUtils.createRealVector;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -16,6 +19,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.hipparchus.linear.DiagonalMatrix;
 import org.hipparchus.linear.RealMatrix;
+import org.hipparchus.linear.RealVector;
 import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.FollowUp;
@@ -123,9 +127,11 @@ final class PatternEstimator {
   /** Writes the fit of {@link #keptCells} to {@code cell}, or returns why there is none. */
   private Optional<String> tryWriteFit(ObjectNode cell, String ratioField) {
     // Without its column, a number would confound the other coefficients.
-    if (IntStream.range(0, measure.covariates().size())
-        .anyMatch(term -> isNumber(term) && !isEstimable(measureVariation(term)))) {
-      return Optional.of(Estimates.HIDDEN_NUMBER);
+    for (int term = 0; term < measure.covariates().size(); term++) {
+      if (isNumber(term) && !isEstimable(measureVariation(term))) {
+        return Optional.of(
+            NullCoefficients.describeHiddenNumber(measure.covariates().get(term).name()));
+      }
     }
     List<Column> columns = listColumns();
     var model =
@@ -140,7 +146,11 @@ final class PatternEstimator {
         coefficients -> cox.map(x -> x.profileBaseline(coefficients)).orElse(model);
     Optional<Solution> solution = model.fitCoefficients(modelAt);
     if (solution.isEmpty()) {
-      return Optional.of(Estimates.UNSTABLE_FIT);
+      return Optional.of(
+          listRareLevelCauses().stream()
+              .flatMap(Optional::stream)
+              .findFirst()
+              .orElseGet(() -> explainInstability(columns)));
     }
     double[] coefficients = solution.get().coefficients();
     double[] biases =
@@ -151,9 +161,50 @@ final class PatternEstimator {
     if (peakBiases.isEmpty()) {
       return Optional.of(Estimates.UNORDERED_CENSORINGS);
     }
+    List<Optional<String>> causes = listRareLevelCauses();
     summarizeFit(modelAt.apply(coefficients), solution.get(), columns, biases, peakBiases.get())
-        .writeFit(cell, ratioField);
+        .writeFit(
+            cell, ratioField, x -> causes.get(x).orElseGet(() -> explainInstability(columns)));
+    if (cell.hasNonNull("covariance") && !protectsLevelPairs()) {
+      cell.putNull("covariance");
+      Estimates.appendNote(
+          cell, "covariance is null: some pair of levels has too few persons; merge levels");
+    }
     return Optional.empty();
+  }
+
+  private String explainInstability(List<Column> columns) {
+    RealMatrix gram = createRealMatrix(1 + columns.size(), 1 + columns.size());
+    for (Cell cell : keptCells) {
+      RealVector row = createRealVector(createDesignRow(cell, columns));
+      gram = gram.add(row.outerProduct(row).scalarMultiply(countUnits(List.of(cell))));
+    }
+    return NullCoefficients.explainInstability(
+        gram, columns.stream().map(x -> measure.covariates().get(x.term).name()).toList());
+  }
+
+  /** The inverse of the covariance has the weighted units of each two terms' pairs of levels. */
+  private boolean protectsLevelPairs() {
+    int rowsPerCell = 2 * cells.getFirst().exitCounts()[0].length;
+    for (int first = 0; first < measure.covariates().size(); first++) {
+      for (int second = 0; second < first; second++) {
+        var membersByLevels = new HashMap<List<Integer>, List<Cell>>();
+        for (Cell cell : keptCells) {
+          membersByLevels
+              .computeIfAbsent(
+                  List.of(cell.levels()[first], cell.levels()[second]), _ -> new ArrayList<>())
+              .add(cell);
+        }
+        for (List<Cell> members : membersByLevels.values()) {
+          int termCount = rowsPerCell * members.size();
+          if (!released.provesMinimum(countUnits(members), termCount)
+              && !released.hidesSmallCount(released.getCountVariance(termCount))) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
   }
 
   /**
@@ -420,28 +471,58 @@ final class PatternEstimator {
     return 1 + SELECTION_WIDENING * StrictMath.exp(-overshoot * overshoot / (2 * variance));
   }
 
-  /** A coefficient and its standard error give the counts of its level and of the reference. */
+  /** Returns the index in the fit of each of the result's terms, or -1 if it may not be shown. */
   private int[] listReleasableIndexes(List<Column> columns) {
-    var indexes = new ArrayList<Integer>();
-    boolean hasIntercept = true;
+    var indexes = new ArrayList<Integer>(measure.model() == Model.COX ? List.of() : List.of(0));
     for (int term = 0; term < measure.covariates().size(); term++) {
-      if (isNumber(term)) {
-        boolean isShown = provesMinimum(measureVariation(term));
-        indexes.add(isShown ? findIndex(columns, new Column(term, NUMBER)) : -1);
-        hasIntercept &= isShown;
-        continue;
+      for (int level = 1; level < (isNumber(term) ? 2 : levelCounts[term]); level++) {
+        indexes.add(findIndex(columns, new Column(term, isNumber(term) ? NUMBER : level)));
       }
-      boolean hasReference = provesMinimum(measureLevel(term, 0));
-      hasIntercept &= hasReference;
-      for (int level = 1; level < levelCounts[term]; level++) {
-        boolean isShown = hasReference && provesMinimum(measureLevel(term, level));
-        indexes.add(isShown ? findIndex(columns, new Column(term, level)) : -1);
+    }
+    List<Optional<String>> causes = listRareLevelCauses();
+    return IntStream.range(0, indexes.size())
+        .map(index -> causes.get(index).isEmpty() ? indexes.get(index) : -1)
+        .toArray();
+  }
+
+  /**
+   * Returns, for each of the result's terms, the threshold that it fails. A coefficient and its
+   * standard error give the counts of its level and of the reference.
+   */
+  private List<Optional<String>> listRareLevelCauses() {
+    var causes = new ArrayList<Optional<String>>();
+    Optional<String> interceptCause = Optional.empty();
+    for (int term = 0; term < measure.covariates().size(); term++) {
+      String name = "'" + measure.covariates().get(term).name() + "'";
+      Optional<String> referenceCause =
+          isNumber(term)
+              ? findCause(measureVariation(term), "the less frequent values of " + name)
+              : findCause(measureLevel(term, 0), "the reference level of " + name);
+      interceptCause = interceptCause.or(() -> referenceCause);
+      for (int level = 1; level < (isNumber(term) ? 2 : levelCounts[term]); level++) {
+        causes.add(
+            isNumber(term) || referenceCause.isPresent()
+                ? referenceCause
+                : findCause(measureLevel(term, level), "a level"));
       }
     }
     if (measure.model() != Model.COX) {
-      indexes.addFirst(hasIntercept ? 0 : -1);
+      causes.addFirst(interceptCause);
     }
-    return indexes.stream().mapToInt(Integer::intValue).toArray();
+    return causes;
+  }
+
+  private Optional<String> findCause(Support support, String subject) {
+    if (provesMinimum(support)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("the cohort is too small for this epsilon: %s must have about %d %s; merge levels, or raise"
+                + " epsilon")
+            .formatted(
+                subject,
+                (long) Math.ceil(released.getThreshold(support.termCount)),
+                measure.model() == Model.LOGISTIC ? "events and as many non-events" : "events"));
   }
 
   private static int findIndex(List<Column> columns, Column column) {

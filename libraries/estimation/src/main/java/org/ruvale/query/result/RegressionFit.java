@@ -4,8 +4,13 @@ import static org.ruvale.query.result.Estimates.NORMAL_QUANTILE;
 import static org.ruvale.query.result.Estimates.formatNumber;
 import static org.ruvale.query.result.Estimates.formatNumbers;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hipparchus.linear.DiagonalMatrix;
 import org.hipparchus.linear.RealMatrix;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +18,7 @@ import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.FollowUp;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.RegressionTerm;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -64,7 +70,8 @@ record RegressionFit(double[] coefficients, RealMatrix covariance, int[] shownIn
       fit.covariance.setEntry(index, index, error * error);
       fit.shownIndexes[index] = Double.isNaN(error) ? -1 : index;
     }
-    fit.writeFit(cell, getRatioField(measure.model()));
+    fit.writeFit(cell, getRatioField(measure.model()), _ -> Estimates.UNSTABLE_FIT);
+    cell.putNull("covariance");
     if (cell.get("coefficients").isNull()
         && measure.covariates().stream().anyMatch(RegressionTerm::isNumber)) {
       cell.put("warning", Estimates.HIDDEN_NUMBER);
@@ -89,16 +96,53 @@ record RegressionFit(double[] coefficients, RealMatrix covariance, int[] shownIn
 
   /** {@code ratioField} names the exponentials of the coefficients, if the model has them. */
   static void writeNoFit(ObjectNode cell, @Nullable String ratioField, String reason) {
-    cell.putNull("coefficients").putNull("standard_errors").putNull("confidence_intervals");
+    cell.putNull("coefficients")
+        .putNull("standard_errors")
+        .putNull("confidence_intervals")
+        .putNull("covariance");
     if (ratioField != null) {
       cell.putNull(ratioField);
     }
     cell.put("warning", reason);
   }
 
-  void writeFit(ObjectNode cell, @Nullable String ratioField) {
+  /** Sets one coefficient of a written fit to null, with all fields that would give it back. */
+  static void withholdCoefficient(ObjectNode cell, int index) {
+    Stream.concat(
+            Stream.of("coefficients", "standard_errors"),
+            Stream.of(Measure.Model.values()).map(RegressionFit::getRatioField))
+        .filter(cell::hasNonNull)
+        .forEach(field -> cell.withArrayProperty(field).setNull(index));
+    cell.withArrayProperty("confidence_intervals")
+        .set(index, formatNumbers(Double.NaN, Double.NaN));
+    JsonNode matrix = cell.path("covariance");
+    for (int other = 0; other < matrix.size(); other++) {
+      matrix.get(index).asArray().setNull(other);
+      matrix.get(other).asArray().setNull(index);
+    }
+    Stream.of("xtx", "xty", "yty").filter(cell::has).forEach(cell::putNull);
+  }
+
+  /**
+   * Writes the fit to a {@code cell} that has {@code terms}.
+   *
+   * @param explainNull returns the cause and remedy of a null, given its index in {@code terms}
+   */
+  void writeFit(ObjectNode cell, @Nullable String ratioField, IntFunction<String> explainNull) {
+    var termsByCause = new LinkedHashMap<String, List<String>>();
+    for (int term = 0; term < shownIndexes.length; term++) {
+      if (shownIndexes[term] < 0) {
+        termsByCause
+            .computeIfAbsent(explainNull.apply(term), _ -> new ArrayList<>())
+            .add(cell.get("terms").get(term).asString());
+      }
+    }
+    String warning =
+        termsByCause.entrySet().stream()
+            .map(x -> NullCoefficients.describeNulls(x.getValue(), x.getKey()))
+            .collect(Collectors.joining("; "));
     if (IntStream.of(shownIndexes).allMatch(index -> index < 0)) {
-      writeNoFit(cell, ratioField, Estimates.UNSTABLE_FIT);
+      writeNoFit(cell, ratioField, warning);
       return;
     }
     ArrayNode values = cell.putArray("coefficients");
@@ -116,11 +160,21 @@ record RegressionFit(double[] coefficients, RealMatrix covariance, int[] shownIn
         cell.withArrayProperty(ratioField).add(formatNumber(StrictMath.exp(value)));
       }
     }
-    if (IntStream.of(shownIndexes).anyMatch(index -> index < 0)) {
-      cell.put(
-          "warning",
-          "a term with a null coefficient is collinear, or it or its reference level is too rare"
-              + " for this epsilon");
+    ArrayNode matrix = cell.putArray("covariance");
+    for (int row : shownIndexes) {
+      matrix.add(
+          formatNumbers(
+              IntStream.of(shownIndexes).mapToDouble(x -> getCovariance(row, x)).toArray()));
     }
+    if (!warning.isEmpty()) {
+      cell.put("warning", warning);
+    }
+  }
+
+  /** Reads the upper triangle, so that rounding leaves the matrix symmetric. */
+  private double getCovariance(int row, int column) {
+    return row < 0 || column < 0
+        ? Double.NaN
+        : covariance.getEntry(Math.min(row, column), Math.max(row, column));
   }
 }

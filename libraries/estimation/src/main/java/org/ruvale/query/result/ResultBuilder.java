@@ -72,10 +72,6 @@ public final class ResultBuilder {
       writeCells(entry, query.dimensions(), parts.get(index), cells);
       for (int group = 0; group < cells.size(); group++) {
         ObjectNode cell = cells.get(group).asObject();
-        if (entry.measure() instanceof Measure.EventRegression model) {
-          RegressionClamping.adjustEventModel(
-              model, query.mechanism(), parts.get(index).get(group), cell);
-        }
         withholdMoments(study, cell);
         separations.get(group).protectCell(entry, released.parts().get(index).get(group), cell);
       }
@@ -122,10 +118,13 @@ public final class ResultBuilder {
 
   /** The moments of a linear regression hold counts that no flag separates from other counts. */
   private static void withholdMoments(Study study, ObjectNode cell) {
-    if (cell.hasNonNull("xtx") && (study.entries().size() > 1 || cell.path("missing").isNull())) {
-      cell.putNull("xtx").putNull("xty").putNull("yty");
+    boolean hasMoments =
+        cell.has("xtx") && (cell.hasNonNull("xtx") || cell.hasNonNull("covariance"));
+    if (hasMoments && (study.entries().size() > 1 || cell.path("missing").isNull())) {
+      cell.putNull("xtx").putNull("xty").putNull("yty").putNull("covariance");
       Estimates.appendNote(
-          cell, "xtx, xty and yty are null: only a query without other counts shows them");
+          cell,
+          "xtx, xty, yty and covariance are null: only a query without other counts shows them");
     }
   }
 
@@ -180,6 +179,9 @@ public final class ResultBuilder {
           cells.addObject().set("group", labels).put("suppressed", !released.passed());
       if (released.passed()) {
         estimator.accept(released, cell);
+        if (entry.measure() instanceof Measure.EventRegression model) {
+          new ClampedValues(released, cell).writeCovariates(model.covariates());
+        }
       }
       if (!cell.get("suppressed").asBoolean() && !entry.complete().equals(TRUE)) {
         CohortTables.writeMissing(entry, released, cell);

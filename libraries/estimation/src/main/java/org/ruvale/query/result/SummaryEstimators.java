@@ -155,15 +155,19 @@ final class SummaryEstimators {
     double years = Math.max(0, released.values()[2] * yearsPerStatistic + count * yearsPerUnit);
     cell.put("count", count).put("events", events);
     // A time with few values can count the units with one of them, at either bound.
-    boolean hasTime =
-        (days.offset() > 0 || released.provesDistance(2, 1, days.getRadius(), 0, 1))
-            && (MeasureStatistics.listCountedValues(days).isEmpty()
-                || (released.provesDistance(2, 1, days.getRadius(), 0, 1)
-                    && released.provesDistance(2, -1, days.getRadius(), 0, 1)));
-    if (events <= 0 || years <= 0 || !hasTime) {
+    boolean hasDistance = released.provesDistance(2, 1, days.getRadius(), 0, 1);
+    boolean hasTime = events > 0 && years > 0 && (days.offset() > 0 || hasDistance);
+    boolean hasVariation =
+        MeasureStatistics.listCountedValues(days).isEmpty()
+            || (hasDistance && released.provesDistance(2, -1, days.getRadius(), 0, 1));
+    if (!hasTime || !hasVariation) {
       cell.putNull("person_years").putNull("rate").putNull("confidence_interval");
       cell.put(
-          "warning", "the person time is too small or too uniform for this epsilon; lower max");
+          "warning",
+          hasTime
+              ? "nearly all persons have the same time, so person_years would count the others; use"
+                  + " a rate"
+              : "the person time is too small for this epsilon; lower max");
       return;
     }
     cell.set("person_years", formatNumber(years));

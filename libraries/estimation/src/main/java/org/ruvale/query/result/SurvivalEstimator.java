@@ -27,8 +27,13 @@ final class SurvivalEstimator {
   /** The largest part of an interval whose hazard is pooled for want of units at risk. */
   private static final double MAX_POOLED_SHARE = 0.25;
 
-  /** A count that passes its threshold by fewer standard deviations may owe that to chance. */
-  private static final double MAX_OVERSHOOT_DEVIATIONS = 2;
+  private static final String FEW_EVENTS =
+      "survival is null: too few events occurred since the previous estimate; use wider bins or a"
+          + " larger epsilon";
+
+  private static final String SHORT_FOLLOW_UP =
+      "survival is null: too few persons are still followed without the event; use an earlier last"
+          + " edge or a larger epsilon";
 
   /** A noisy count, and the number of statistics that it sums. */
   private record Count(long value, int termCount) {
@@ -66,12 +71,6 @@ final class SurvivalEstimator {
       firstRow += 2 * measure.widths().get(index).size() + 1;
     }
     cell.put("suppressed_counts", suppressedCount);
-    if (intervals.valueStream().anyMatch(interval -> interval.get("survival").isNull())) {
-      cell.put(
-          "warning",
-          "survival is null where too few events occurred since the previous estimate, or too few"
-              + " persons are still followed; use wider bins, an earlier last edge or larger groups");
-    }
   }
 
   private void writeInterval(int index, int firstRow, ObjectNode interval) {
@@ -121,6 +120,12 @@ final class SurvivalEstimator {
       }
       pooledEvents = Count.ZERO;
     }
+    if (interval.hasNonNull("survival")) {
+      interval.put("suppressed", false);
+    } else {
+      boolean isFollowed = hasFollowUp && hasEventFree && Double.isFinite(hazard.getEstimate());
+      interval.put("warning", isFollowed ? FEW_EVENTS : SHORT_FOLLOW_UP);
+    }
   }
 
   /** Returns false if the noise hides the units at risk in too many subintervals. */
@@ -151,16 +156,13 @@ final class SurvivalEstimator {
 
   private void writeEstimate(int laterTermCount, ObjectNode interval) {
     double[] bounds = hazard.computeInterval(released, laterTermCount);
-    double overshoot = pooledEvents.value - released.getThreshold(pooledEvents.termCount);
-    double deviation =
-        Math.sqrt(
-            released.getCountVariance(pooledEvents.termCount)
-                + (double) pooledEvents.value * released.getDesignEffect());
-    if (overshoot < MAX_OVERSHOOT_DEVIATIONS * deviation) {
-      double surplusShare =
-          1 - (double) released.thresholds().getMinCellSize() / pooledEvents.value;
-      bounds[0] *= 1 - surplusShare * (1 - shownHazard / hazard.getEstimate());
-    }
+    var events =
+        new Released.NoisyCount(
+            (double) pooledEvents.value,
+            released.getCountVariance(pooledEvents.termCount),
+            released.getThreshold(pooledEvents.termCount));
+    double surplusShare = 1 - ThresholdSelection.getSelectionFactor(released, events);
+    bounds[0] *= 1 - surplusShare * (1 - shownHazard / hazard.getEstimate());
     shownHazard = hazard.getEstimate();
     interval.set("survival", formatNumber(StrictMath.exp(-shownHazard)));
     interval.set(

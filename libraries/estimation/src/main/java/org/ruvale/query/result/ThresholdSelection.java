@@ -24,6 +24,13 @@ record ThresholdSelection(double threshold, Noise noise, int minCount) {
   /** A count this many standard deviations above the threshold is not selected by it. */
   private static final double MAX_DEVIATIONS = 6;
 
+  /**
+   * The bound covers for each expected count that is released in this share of runs or more. Under
+   * Laplace noise, a count just above its threshold is otherwise consistent with any smaller one,
+   * even one that passes with a probability of delta, and its bound is 0.
+   */
+  private static final double MIN_RELEASE_PROBABILITY = 1e-3;
+
   private static final double MIN_NOISE_SCALE = 1e-3;
   private static final int BISECTION_COUNT = 14;
   private static final int MAX_SUMMAND_COUNT = 200;
@@ -88,7 +95,11 @@ record ThresholdSelection(double threshold, Noise noise, int minCount) {
   private double compareBounds(double count) {
     double usual = findLowerBound(count, mean -> computeTail(count, mean));
     double conditional =
-        findLowerBound(count, mean -> computeTail(count, mean) / computeTail(threshold, mean));
+        findLowerBound(
+            count,
+            mean ->
+                computeTail(count, mean)
+                    / Math.max(MIN_RELEASE_PROBABILITY, computeTail(threshold, mean)));
     return usual > 0 ? Math.min(1, conditional / usual) : 0;
   }
 

@@ -1,15 +1,13 @@
 package org.ruvale.query.result;
 
 import static org.ruvale.query.result.Estimates.computeHalfWidth;
+import static org.ruvale.query.result.Estimates.formatPercent;
+import static org.ruvale.query.result.Estimates.formatShare;
 
-import java.math.BigDecimal;
-import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.Locale;
 import java.util.Map;
 import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.Study;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Writes the share of the cohort's index records that {@code limit} leaves out. */
@@ -18,9 +16,6 @@ final class TruncatedShare {
 
   /** Noise alone passes this many standard deviations on one side in under 0.4% of results. */
   private static final double MIN_SIGNAL_TO_NOISE = 3.5;
-
-  /** More digits would give the number of units, and with it that of a suppressed group. */
-  private static final int DIGIT_COUNT = 2;
 
   /** A number of records past the limit; {@code value} is NaN if only the bounds are known. */
   private record Estimate(double value, double lower, double upper) {}
@@ -50,24 +45,27 @@ final class TruncatedShare {
     if (upper < MIN_REPORTED_SHARE) {
       return;
     }
-    String amount = "an unknown share";
     if (lower > 0) {
-      amount =
+      String amount =
           Double.isNaN(share)
               ? formatPercent(result.at("/truncated_share_interval/0")) + " or more"
               : "about " + formatPercent(result.get("truncated_share"));
-    } else if (hasEnoughUnits) {
-      amount = "up to " + formatPercent(result.at("/truncated_share_interval/1"));
+      result.put(
+          "warning",
+          ("%s of the index records are past limit: %d and left out, so the result describes only"
+                  + " each person's first %2$d; raise limit")
+              .formatted(amount, limit));
+    } else {
+      result.put(
+          "warning",
+          ("the result describes only each person's first %d index records; the noise hides whether"
+                  + " any are past that limit%s; a larger epsilon would measure their share")
+              .formatted(
+                  limit,
+                  upper < 1
+                      ? " (0 to " + formatPercent(result.at("/truncated_share_interval/1")) + ")"
+                      : ""));
     }
-    result.put(
-        "warning",
-        String.format(
-            Locale.ROOT,
-            "%s of the index records are past limit: %d and left out, so the result describes"
-                + " only each person's first %2$d; %s",
-            amount,
-            limit,
-            lower > 0 ? "raise limit" : "a larger cohort or epsilon would measure that share"));
   }
 
   private static Estimate estimateExcess(Study.Truncation truncation, Released released) {
@@ -82,23 +80,30 @@ final class TruncatedShare {
     double countNoise = Math.sqrt(2 * wideNoise) / wideCap;
     double detectionLimit =
         released.thresholds().getMinCellSize() + MIN_SIGNAL_TO_NOISE * countNoise;
+    double capped = narrow + frequentCount * narrowCap;
+    double cappedError =
+        computeHalfWidth(released, Math.max(0, capped) * narrowCap, 3 * narrowNoise);
     if (!released.flags().getFirst()) {
       double threshold = released.getThreshold(3) * released.part().unitWeight() / wideCap;
+      // The bound is the same for all counts under the minimum and the noise, and coarse above.
+      double floor =
+          Math.max(released.thresholds().getMinCellSize() * narrowCap, Math.sqrt(3 * narrowNoise));
+      double bound =
+          Math.max(floor, capped)
+              + computeHalfWidth(released, Math.max(floor, capped) * narrowCap, 3 * narrowNoise);
       return new Estimate(
           Double.NaN,
           0,
           frequentCount < detectionLimit
-              ? threshold * narrowCap / limit
+              ? Math.min(threshold * narrowCap / limit, roundUpBound(bound))
               : Double.POSITIVE_INFINITY);
     }
-    double capped = narrow + frequentCount * narrowCap;
-    double cappedError =
-        computeHalfWidth(released, Math.max(0, capped) * narrowCap, 3 * narrowNoise);
     if (frequentCount < detectionLimit) {
-      // Too few persons to measure may have many records.
-      double allowance = ExcessBound.TAIL_FACTOR * detectionLimit * narrowCap;
+      // Too few persons to measure may have twice the records that are counted of them.
       return new Estimate(
-          capped, Math.max(0, capped - cappedError), capped + cappedError + allowance);
+          capped,
+          Math.max(0, capped - cappedError),
+          capped + cappedError + 2 * detectionLimit * narrowCap);
     }
     double wide = Math.max(0, released.values()[3] / limit);
     double floor = narrow + frequentCount * (narrowCap - limit);
@@ -116,14 +121,8 @@ final class TruncatedShare {
     return new Estimate(error <= total / 2 ? total : Double.NaN, lower, total + error);
   }
 
-  private static JsonNode formatShare(double share, RoundingMode mode) {
-    return Double.isNaN(share)
-        ? Estimates.JSON.nullNode()
-        : Estimates.formatExact(
-            BigDecimal.valueOf(share).round(new MathContext(DIGIT_COUNT, mode)));
-  }
-
-  private static String formatPercent(JsonNode share) {
-    return share.decimalValue().movePointRight(2).toPlainString() + "%";
+  /** Rounds up to a power of the square root of 2. */
+  private static double roundUpBound(double recordCount) {
+    return StrictMath.pow(2, Math.ceil(2 * StrictMath.log(recordCount) / StrictMath.log(2)) / 2);
   }
 }

@@ -157,8 +157,7 @@ final class MeasureReader {
     SqlValue value = scope.bindExpression(node.getField("value")).requireNumeric();
     BoundedValue clamped =
         bound(value, node.getField("min").readNumber(), node.getField("max").readNumber());
-    return Excesses.listExcesses(
-        value, clamped, cohort, new DeclaredRanges(scope.getDefinitions()));
+    return Excesses.listExcesses(value, clamped, cohort);
   }
 
   private Measure readQuantiles(DocumentNode node) {

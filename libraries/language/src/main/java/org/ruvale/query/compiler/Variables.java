@@ -119,10 +119,6 @@ final class Variables {
         site.levels().stream().map(name -> sites.contains(name) ? 1L : 0L).toList());
   }
 
-  boolean isDateColumn(String column) {
-    return recordScope.resolveName(column).type() == SqlType.DATE;
-  }
-
   boolean isDatePresence(Expression condition) {
     return condition.equals(startDate.present())
         || condition.equals(recordScope.resolveImplicitName("end_date").present());

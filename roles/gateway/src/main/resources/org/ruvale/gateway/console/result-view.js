@@ -26,7 +26,15 @@ const SHOWN_FIELDS = [
   "warning",
 ];
 /** The columns that are left out when they are empty. */
-const OPTIONAL_COLUMNS = ["clamped_mean", "missing", "note", "warning"];
+const OPTIONAL_COLUMNS = [
+  "clamped_mean",
+  "clamped_share",
+  "estimand",
+  "missing",
+  "note",
+  "outcome_clamped_share",
+  "warning",
+];
 /** The columns that identify a row within its cell. Like groups, they are never rounded. */
 const LABEL_COLUMNS = ["from", "to", "probability"];
 

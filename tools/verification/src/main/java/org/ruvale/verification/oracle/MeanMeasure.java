@@ -8,6 +8,7 @@ import tools.jackson.databind.JsonNode;
 /** {@code {type: mean}}, with the sample standard deviation. Each group is one stratum. */
 record MeanMeasure(Term value, String unclampedValue, double min, double max) implements Measure {
   private static final double EPSILON_DIVISOR = 5;
+  private static final int EXCESS_TERM_COUNT = 3;
 
   /** Up to this many values, a mean may threshold the persons with or without each of them. */
   private static final int MAX_COUNTED_VALUES = 8;
@@ -22,7 +23,7 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
 
   @Override
   public List<String> listAggregates() {
-    String excess = "(%2$s::DOUBLE - %1$s)";
+    String excess = "least(abs(%2$s::DOUBLE - %1$s), " + (max - min) + ")";
     return Stream.of(
             "sum(%s)",
             "sum(%1$s * %1$s)",
@@ -31,9 +32,7 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
             "count(DISTINCT %s)",
             "least(count_if(%1$s > " + min + "), count_if(%1$s < " + max + "))",
             "count_if(%2$s::DOUBLE NOT BETWEEN " + min + " AND " + max + ")",
-            "sum(sign(" + excess + ") * least(abs" + excess + ", " + (max - min) / 2 + "))",
-            "sum(least(abs" + excess + ", " + (max - min) / 2 + "))",
-            "count_if(abs" + excess + " > " + (max - min) / 2 + ")")
+            "sum(" + excess + ")")
         .map(format -> format.formatted(value.sql(), unclampedValue))
         .toList();
   }
@@ -78,32 +77,35 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
     boolean isBiased = cell.node().has("clamped_mean");
     cell.getField(isBiased ? "clamped_mean" : "mean").expectEstimate(mean, meanNoise);
     CellCheck deviation = cell.getField("standard_deviation");
-    String note = cell.node().path("note").asString("");
-    boolean mayBeNull =
-        note.contains("standard_deviation is null: the noise")
-            ? canNoiseHideVariance(cell.noise(), count, variance)
-            : note.contains("standard_deviation is null: it is biased")
-                && (variance <= 2 * varianceNoise || canClampingBiasVariance(strata, variance));
-    if (!deviation.node().isNull() || !(isBiased || mayBeNull)) {
+    if (!deviation.node().isNull()
+        || !cell.node().path("note").asString("").contains("standard_deviation is null: the noise")
+        || !canNoiseHideVariance(cell.noise(), count, variance)) {
       deviation.expectEstimate(
           Math.sqrt(variance),
           Math.sqrt(variance)
               - Math.sqrt(Math.max(0, variance - varianceNoise))
               + (variance < varianceNoise ? Math.sqrt(varianceNoise) : 0));
     }
+    checkClampedShare(cell, count, (long) strata.getSum(6));
     if (isBiased) {
-      checkNullMean(cell, (long) strata.getSum(6));
-      return;
+      checkNullMean(cell, strata, Math.sqrt(variance));
+    } else {
+      cell.expectIntervalAround("mean");
     }
-    cell.expectIntervalAround("mean");
-    // The interval must reach the mean of the values within twice the range, once noise cannot hide
-    // them.
-    double excess = strata.getSum(7);
-    if (Math.abs(excess) / (max - min) >= cell.noise().getCertainCount(2)) {
-      double widerMean = mean + excess / count;
-      CellCheck interval = cell.getField("confidence_interval");
-      interval.getElement(0).expectRange(Double.NEGATIVE_INFINITY, widerMean + meanNoise);
-      interval.getElement(1).expectRange(widerMean - meanNoise, Double.POSITIVE_INFINITY);
+  }
+
+  /** Both counts of the share are rounded to 20 persons, and the share to two digits. */
+  private static void checkClampedShare(CellCheck cell, long count, long clampedCount) {
+    CellCheck share = cell.getField("clamped_share");
+    boolean isShown = share.node().isNumber();
+    share.checkThreshold(isShown, EXCESS_TERM_COUNT, clampedCount, (double) clampedCount);
+    if (isShown) {
+      double error =
+          cell.noise().getTolerance(MAX_COUNTED_VALUES)
+              + (double) CellCheck.MIN_CELL_SIZE * cell.noise().unitLimit();
+      share.expectRange(
+          0.95 * (clampedCount - error) / (count + error),
+          1.05 * (clampedCount + error) / Math.max(1, count - error));
     }
   }
 
@@ -115,20 +117,12 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
         <= limit * (max - min) * (max - min) + 1e-13 * value.magnitude() * value.magnitude();
   }
 
-  /**
-   * Returns whether the allowance for clamping can reach half of {@code variance}. Unless 10 values
-   * are past the cap, it is under 5 times the excess, which is rounded up to 1/16 of the range.
-   */
-  private boolean canClampingBiasVariance(Strata strata, double variance) {
-    double range = max - min;
-    double maxAllowance =
-        5 * (2 * strata.getSum(8) + strata.getSum(6) * range / 16) / strata.countUnits();
-    return strata.getSum(6) >= CellCheck.MIN_CELL_SIZE
-        && (strata.getSum(9) >= CellCheck.MIN_CELL_SIZE || maxAllowance * 3 * range > variance / 2);
-  }
-
   /** Noise may withhold a mean without any clamped value. */
-  private static void checkNullMean(CellCheck cell, long clampedCount) {
+  private static void checkNullMean(CellCheck cell, Strata strata, double deviation) {
+    long clampedCount = (long) strata.getSum(6);
+    if (cell.noise().isExact(1) && strata.getSum(7) < 0.045 * deviation * strata.countUnits()) {
+      cell.reportMismatch("has a null mean, but clamping removes under 0.05 deviations");
+    }
     if (!cell.node().path("mean").isNull() || !cell.node().has("warning")) {
       cell.reportMismatch("has a clamped_mean, but no null mean with a warning");
     }

@@ -315,7 +315,7 @@ class OracleTest {
     "60, the noise hides it, false",
     "60, it is biased by values above max, false",
     "59.3, it is biased by values above max, false",
-    "40, it is biased by values above max, true",
+    "40, it is biased by values above max, false",
     "40, the noise hides it, false"
   })
   void nullStandardDeviationNeedsATrueReason(String max, String reason, boolean isExpected)

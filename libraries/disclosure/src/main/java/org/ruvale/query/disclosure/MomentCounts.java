@@ -1,14 +1,11 @@
-package org.ruvale.query.result;
+package org.ruvale.query.disclosure;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.ruvale.query.disclosure.MeasureStatistics;
-import org.ruvale.query.disclosure.RegressionMoments;
 import org.ruvale.query.disclosure.RegressionMoments.Contrast;
-import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.RegressionTerm;
 
@@ -17,12 +14,12 @@ import org.ruvale.query.measure.RegressionTerm;
  * units of a level are at a number's bound, the sum of their distances from it counts the others.
  * The aggregators' flag covers the pairs of discrete terms.
  */
-final class MomentCounts {
+public final class MomentCounts {
   private static final Contrast INTERCEPT = new Contrast(0, 0);
 
   private MomentCounts() {}
 
-  static boolean provesAllMinimums(RegressionMoments moments, Released released) {
+  public static boolean provesAllMinimums(RegressionMoments moments, Released released) {
     List<RegressionTerm> terms = moments.getTerms();
     var counts = new ArrayList<Map<Integer, Double>>();
     for (int number = 1; number < terms.size(); number++) {
@@ -40,11 +37,10 @@ final class MomentCounts {
         }
       }
     }
-    int minCellSize = released.thresholds().getMinCellSize();
     return counts.stream().allMatch(x -> released.combineStatistics(x).provesMinimum())
         && listExceptionCounts(moments, released).stream()
             .map(released::combineStatistics)
-            .allMatch(x -> x.provesMinimum() || Math.sqrt(x.noiseVariance()) >= minCellSize);
+            .allMatch(x -> x.provesMinimum() || released.hidesSmallCount(x.noiseVariance()));
   }
 
   /**
