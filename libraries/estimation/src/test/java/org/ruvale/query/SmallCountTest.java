@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.simulation.PlaintextRelease;
 import tools.jackson.databind.JsonNode;
 
@@ -303,15 +302,42 @@ class SmallCountTest {
     }
   }
 
-  @ExpectedToFail(
-      value = "The exceptions from one usual value inside the bounds have no threshold",
-      withExceptions = AssertionError.class)
   @Test
   void meanDoesNotCountTheExceptionsFromOneValue() {
     String query =
         VARIABLES + "measure: {type: mean, value: 'COALESCE(bmi, 25.1)', min: 10, max: 80}";
 
     assertThat(releaseResult(query, 4)).isEqualTo(releaseResult(query, 9));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void meanAndDeviationAreShownWithoutExceptionsAndWithEnough(int rareCount) {
+    String query =
+        VARIABLES + "measure: {type: mean, value: 'COALESCE(bmi, 25.1)', min: 10, max: 80}";
+
+    JsonNode cell = releaseResult(query, rareCount).at("/cells/0");
+
+    assertThat(cell.get("mean").asDouble())
+        .isCloseTo(25 + 0.1 * rareCount / PERSON_COUNT, within(1e-7));
+    assertThat(cell.get("standard_deviation").asDouble())
+        .isCloseTo(0.1 * Math.sqrt((double) rareCount / PERSON_COUNT), within(1e-4));
+  }
+
+  /** The width of the interval would give the variance too. */
+  @Test
+  void intervalOfAMeanIsTheSameForAllFewExceptionsFromTwoValues() {
+    String query =
+        VARIABLES
+            + "measure: {type: mean, value: CASE WHEN male THEN 2 ELSE 1 + 2 * rare_visits END, min: 0, max: 9}";
+
+    double[] widths =
+        IntStream.of(2, 9)
+            .mapToObj(count -> releaseResult(query, count).at("/cells/0/confidence_interval"))
+            .mapToDouble(x -> x.get(1).asDouble() - x.get(0).asDouble())
+            .toArray();
+
+    assertThat(widths[0]).isCloseTo(widths[1], within(1e-8)).isBetween(0.035, 0.04);
   }
 
   @Test
@@ -322,9 +348,6 @@ class SmallCountTest {
     assertThat(releaseResult(query, 30).at("/cells/0/mean").asDouble()).isEqualTo(25.001);
   }
 
-  @ExpectedToFail(
-      value = "The exceptions from two usual values have no threshold",
-      withExceptions = AssertionError.class)
   @Test
   void meanAndDeviationDoNotCountTheExceptionsFromTwoValues() {
     String query =

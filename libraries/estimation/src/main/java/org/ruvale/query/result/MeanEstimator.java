@@ -11,6 +11,7 @@ import org.hipparchus.distribution.continuous.TDistribution;
 import org.hipparchus.linear.LUDecomposition;
 import org.hipparchus.linear.MatrixUtils;
 import org.hipparchus.linear.RealMatrix;
+import org.ruvale.query.disclosure.MeanExceptions;
 import org.ruvale.query.disclosure.MeasureStatistics;
 import org.ruvale.query.disclosure.MeasuredExcess;
 import org.ruvale.query.disclosure.Released;
@@ -72,6 +73,11 @@ final class MeanEstimator {
     double n = Math.max(2, sums[0]);
     double mean = Math.clamp(sums[1] / n, 0, 1);
     double variance = Math.clamp(sums[2] / n - mean * mean, 0, mean * (1 - mean)) * n / (n - 1);
+    var exceptions = new MeanExceptions(value, released, moments::preMultiply);
+    boolean hasFewExceptions = exceptions.isVarianceDisclosive();
+    if (hasFewExceptions) {
+      variance = exceptions.boundVariance();
+    }
     double noise = released.propagateNoise(moments.preMultiply(new double[] {-mean / n, 1 / n, 0}));
     double effectiveCount = n / released.getDesignEffect();
     double studentFactor =
@@ -111,7 +117,20 @@ final class MeanEstimator {
     double varianceNoise =
         released.propagateNoise(
             moments.preMultiply(new double[] {(mean * mean - variance) / n, -2 * mean / n, 1 / n}));
-    if (variance < MIN_SIGNAL_TO_NOISE * Math.sqrt(varianceNoise)) {
+    if (exceptions.isMeanDisclosive()) {
+      cell.putNull("mean").putNull("standard_deviation").putNull("confidence_interval");
+      cell.remove("clamped_mean");
+      cell.put(
+          "warning",
+          "mean is null: nearly all persons have one value, so it would count the others; use a"
+              + " larger cohort");
+    } else if (hasFewExceptions) {
+      cell.putNull("standard_deviation");
+      Estimates.appendNote(
+          cell,
+          "standard_deviation is null: nearly all persons have one of two adjacent values, so it"
+              + " would count the others; use a larger cohort");
+    } else if (variance < MIN_SIGNAL_TO_NOISE * Math.sqrt(varianceNoise)) {
       cell.putNull("standard_deviation");
       Estimates.appendNote(
           cell, "standard_deviation is null: the noise hides it; narrow min and max");

@@ -74,24 +74,53 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
     double varianceNoise = (3 * relativeNoise + 1e-13) * value.magnitude() * value.magnitude();
     cell.getField("count").expectCount(count, MAX_COUNTED_VALUES);
     double meanNoise = relativeNoise * value.magnitude();
+    checkClampedShare(cell, count, (long) strata.getSum(6));
+    if (cell.node().path("mean").isNull()
+        && cell.node().path("warning").asString("").contains("nearly all persons have one value")
+        && canHaveFewExceptions(cell.noise(), strata, variance, 0)) {
+      return;
+    }
     boolean isBiased = cell.node().has("clamped_mean");
     cell.getField(isBiased ? "clamped_mean" : "mean").expectEstimate(mean, meanNoise);
     CellCheck deviation = cell.getField("standard_deviation");
-    if (!deviation.node().isNull()
-        || !cell.node().path("note").asString("").contains("standard_deviation is null: the noise")
-        || !canNoiseHideVariance(cell.noise(), count, variance)) {
+    String note = cell.node().path("note").asString("");
+    boolean mayBeNull =
+        note.contains("standard_deviation is null: the noise")
+            ? canNoiseHideVariance(cell.noise(), count, variance)
+            : note.contains("standard_deviation is null: nearly all")
+                && canHaveFewExceptions(cell.noise(), strata, variance, 0.25);
+    if (!deviation.node().isNull() || !mayBeNull) {
       deviation.expectEstimate(
           Math.sqrt(variance),
           Math.sqrt(variance)
               - Math.sqrt(Math.max(0, variance - varianceNoise))
               + (variance < varianceNoise ? Math.sqrt(varianceNoise) : 0));
     }
-    checkClampedShare(cell, count, (long) strata.getSum(6));
     if (isBiased) {
       checkNullMean(cell, strata, Math.sqrt(variance));
     } else {
       cell.expectIntervalAround("mean");
     }
+  }
+
+  /**
+   * Returns whether the values can be so concentrated that their moments count a few exceptions.
+   * Their mean spacing bounds the step of their grid.
+   *
+   * @param usualVariance that of the usual values, in squared steps
+   */
+  private static boolean canHaveFewExceptions(
+      NoiseBound noise, Strata strata, double variance, double usualVariance) {
+    double distinctCount = strata.getSum(4);
+    if (distinctCount < 2) {
+      return !noise.isExact(1);
+    }
+    double step = (strata.getSum(3) - strata.getSum(2)) / (distinctCount - 1);
+    // The rule applies under a noise of 10, which with its margin stays under 24 times that.
+    double maxExceptionCount =
+        CellCheck.MIN_CELL_SIZE * (noise.unitLimit() + (noise.isExact(1) ? 0 : 24.0));
+    long count = strata.countUnits();
+    return variance * (count - 1) <= step * step * (usualVariance * count + 2 * maxExceptionCount);
   }
 
   /** Both counts of the share are rounded to 20 persons, and the share to two digits. */
