@@ -108,6 +108,12 @@ class ClientTest(unittest.TestCase):
             query = {**QUERY, "variables": variables, "group_by": groups}
             self.assertEqual(self.client.estimate_query(query)["group_count"], 3)
 
+    def test_predicts_a_release_from_assumed_counts(self):
+        for person_count, probability in [(9, 0), (100_000, 1)]:
+            assume = {"persons": person_count, "events": person_count // 2}
+            predictions = self.client.estimate_query(QUERY, assume=assume)["predictions"]
+            self.assertEqual(predictions[0]["release_probability"], probability)
+
     def test_raises_typed_errors(self):
         with self.assertRaisesRegex(ruvale.RuvaleError, "profile token --project unknown"):
             ruvale.Client.from_profile("unknown")

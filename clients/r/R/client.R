@@ -85,8 +85,12 @@ create_result <- function(document, newer_epoch) {
   )
 }
 
-estimate_query <- function(client, query) {
+estimate_query <- function(client, query, assume = NULL) {
   path <- paste0(client$project_path, "/queries?dry_run=true")
+  if (!is.null(assume)) {
+    text <- if (is.null(names(assume))) assume else paste0(names(assume), "=", assume)
+    path <- paste0(path, "&assume=", curl::curl_escape(paste(text, collapse = ",")))
+  }
   send_request(client, path, format_query(query))$document
 }
 

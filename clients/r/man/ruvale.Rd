@@ -23,7 +23,7 @@ create_client(project, gateways, token, ca_certificate)
 read_query(file)
 run_query(client, query, epoch = NULL, timeout = 60)
 run_on_dummy_data(query, people = 100000, command = "ruvale")
-estimate_query(client, query)
+estimate_query(client, query, assume = NULL)
 cancel_query(client, query_id)
 fetch_history(client)
 fetch_budget(client)
@@ -40,6 +40,8 @@ fetch_schema(client)
   \item{client}{The value of \code{read_profile} or \code{create_client}.}
   \item{query}{YAML or JSON text, or a named list. In a list, write a one-element array as
     \code{list(x)}.}
+  \item{assume}{The counts of one group, such as \code{c(persons = 10000, events = 500)}. The
+    result's \code{predictions} then has each measure's chance of release and interval width.}
   \item{people}{The number of generated persons.}
   \item{command}{The command line that generates and queries them, with any leading arguments.}
   \item{query_id}{The id of an open query, from \code{fetch_history}. A debit is not refunded.}

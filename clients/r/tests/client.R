@@ -46,7 +46,8 @@ stopifnot(
   grepl("weights has names", tryCatch(estimate_query(client, standardized), error = toString))
 )
 standardized$measure$standardize$weights <- c(1, 10)
-stopifnot(estimate_query(client, standardized)$status == "valid")
+assumed <- estimate_query(client, standardized, assume = c(persons = 1e6, events = 1e5))
+stopifnot(assumed$status == "valid", assumed$predictions[[1]]$release_probability == 1)
 
 query$group_by <- NULL
 query$measure <- list(

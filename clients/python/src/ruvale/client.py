@@ -108,9 +108,18 @@ class Client:
         header = response.headers["Ruvale-Newer-Epoch"]
         return _create_result(response.document, int(header) if header else None)
 
-    def estimate_query(self, query: Query) -> dict[str, Any]:
-        """Validate `query` and return its cost, its noise and `free`. This spends nothing."""
+    def estimate_query(
+        self, query: Query, *, assume: Mapping[str, float] | None = None
+    ) -> dict[str, Any]:
+        """Validate `query` and return its cost, its noise and `free`. This spends nothing.
+
+        With `assume={"persons": 10000, "events": 500}`, `predictions` has each measure's chance of
+        release and interval width in such a group.
+        """
         path = f"{self._project_path}/queries?dry_run=true"
+        if assume is not None:
+            text = ",".join(f"{name}={value}" for name, value in assume.items())
+            path += f"&{urlencode({'assume': text})}"
         return self._transport.send_request(path, _format_query(query)).document
 
     def cancel_query(self, query_id: str) -> dict[str, Any]:

@@ -94,7 +94,8 @@ class CommandLineTest {
   @Test
   void repeatsAResultForFreeAndRefreshesItForADebit() throws Exception {
     runSuccessfully("project", "create", "--cluster", cluster, "retries", "--epsilon", "2.5");
-    runQuery("retries", "--dry-run");
+    assertThat(runQuery("retries", "--dry-run", "--assume", "persons=10000,events=500").output())
+        .containsPattern("release_probability.*interval_width.*\\n *rate +1 +1 +0.0086");
     String result = runQuery("retries", "--json").output();
     assertThat(runQuery("retries", "--csv").output()).startsWith("diagnosis,age_band,suppressed,");
 

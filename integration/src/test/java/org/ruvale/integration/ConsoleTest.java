@@ -236,6 +236,9 @@ class ConsoleTest {
           typical: {type: rate, event: visits BETWEEN 2 AND 5000}
         epsilon: 1\
         """);
+    browser.findElement("#assume").sendKeys("persons=10000,events=500\n");
+    browser.waitForText("#predictions", "typical");
+    assertThat(browser.getText("#predictions")).containsIgnoringCase("release probability");
     browser.findElement("#run-dummy").click();
     TestCluster.waitUntil(
         "the result is shown",

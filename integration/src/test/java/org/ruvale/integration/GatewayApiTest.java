@@ -425,7 +425,15 @@ class GatewayApiTest {
   void badRequestsAndDryRunsCostNothing() throws Exception {
     String query = createQuery(1, "1");
     assertThat(submitQuery(0, query, "?dry_run=true", 0).response().statusCode()).isEqualTo(200);
-    for (String parameters : List.of("?dryrun=true", "?dry_run=yes", "?epoch=0", "?timeout=9999")) {
+    for (String parameters :
+        List.of(
+            "?assume=persons%3D99",
+            "?dry_run=true&assume=",
+            "?dry_run=true&assume=people%3D99",
+            "?dryrun=true",
+            "?dry_run=yes",
+            "?epoch=0",
+            "?timeout=9999")) {
       assertThat(submitQuery(0, query, parameters, 0).getCode()).isEqualTo("400 invalid_request");
     }
     assertThat(submitQuery(0, query, "?epoch=999", 0).getCode()).isEqualTo("409 epoch_unavailable");

@@ -86,6 +86,9 @@ public final class GatewayClient {
             + "/queries?timeout="
             + Math.max(1, options.timeout().toSeconds())
             + (options.dryRun() ? "&dry_run=true" : "")
+            + (options.assumptions() == null
+                ? ""
+                : "&assume=" + URLEncoder.encode(options.assumptions(), UTF_8))
             + (options.epoch() == null ? "" : "&epoch=" + options.epoch());
     HttpRequest.Builder submission =
         createRequest()

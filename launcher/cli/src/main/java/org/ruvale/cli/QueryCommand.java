@@ -79,6 +79,14 @@ final class QueryCommand implements Callable<Integer> {
   boolean dryRun;
 
   @Option(
+      names = "--assume",
+      paramLabel = "persons=N,events=N",
+      description =
+          "With --dry-run, predict each measure's chance of release and interval width in such a"
+              + " group. It may add level_share=P and standard_deviation=X.")
+  List<String> assumptions = List.of();
+
+  @Option(
       names = "--timeout",
       paramLabel = "S",
       description = "Seconds until a waiting query is refused (default: 60).")
@@ -95,6 +103,9 @@ final class QueryCommand implements Callable<Integer> {
     }
     GatewayClient client = profileOption.connectGateway(project);
     QueryOptions options = new QueryOptions(null, dryRun, Duration.ofSeconds(timeoutSeconds));
+    if (!assumptions.isEmpty()) {
+      options = options.withAssumptions(String.join(",", assumptions));
+    }
     var refresher = new EpochRefresher(profileOption.readProfile(), project, client);
     QueryResponse response =
         refresh
@@ -146,6 +157,9 @@ final class QueryCommand implements Callable<Integer> {
         throw new ParameterException(
             spec.commandLine(), option + (dummyData ? " excludes" : " requires") + " --dummy-data");
       }
+    }
+    if (!assumptions.isEmpty() && !dryRun) {
+      throw new ParameterException(spec.commandLine(), "--assume requires --dry-run");
     }
     if (personCount < 1 || personCount > MAX_DUMMY_PERSON_COUNT) {
       throw new ParameterException(

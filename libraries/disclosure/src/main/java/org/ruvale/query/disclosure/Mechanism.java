@@ -26,6 +26,11 @@ public record Mechanism(
     Separation separation,
     long maxPersonCount) {
 
+  /** Returns the index in {@code releases} of a part's statistics. */
+  public int getReleaseIndex(int partIndex) {
+    return parts.stream().limit(partIndex).mapToInt(part -> 1 + part.flagCount).sum();
+  }
+
   /**
    * The layout of one section's releases.
    *

@@ -74,6 +74,14 @@ public final class RegressionMoments {
     return coefficients;
   }
 
+  /** Returns the two contrasts of each statistic. */
+  List<List<Contrast>> listRowContrasts() {
+    return rowIndexes.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   Section toSection() {
     var discrete = new ArrayList<Integer>();
     for (int term = 1; term < terms.size(); term++) {

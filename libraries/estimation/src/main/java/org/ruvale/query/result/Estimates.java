@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import org.ruvale.query.disclosure.Released;
+import org.ruvale.query.plan.Noise;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -40,7 +41,11 @@ final class Estimates {
 
   /** Returns the 97.5% quantile of the noise of {@code released}, in standard deviations. */
   static double getNoiseQuantile(Released released) {
-    return released.getNoise(0).isGaussian() ? NORMAL_QUANTILE : LAPLACE_QUANTILE;
+    return getNoiseQuantile(released.getNoise(0));
+  }
+
+  static double getNoiseQuantile(Noise noise) {
+    return noise.isGaussian() ? NORMAL_QUANTILE : LAPLACE_QUANTILE;
   }
 
   /** Returns the half-width of a 95% interval for a normal error plus noise of {@code released}. */

@@ -17,8 +17,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.ruvale.accounting.QueryCost;
 import org.ruvale.query.CompiledQuery;
+import org.ruvale.query.disclosure.LikelyLevels;
 import org.ruvale.query.disclosure.MeasureStatistics;
 import org.ruvale.query.disclosure.Mechanism;
+import org.ruvale.query.disclosure.NoisyThresholds;
 import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.fit.PlanFits;
 import org.ruvale.query.measure.Dimension;
@@ -27,6 +29,7 @@ import org.ruvale.query.measure.Study;
 import org.ruvale.query.plan.CostModel;
 import org.ruvale.query.plan.ModelFit;
 import org.ruvale.query.plan.Plan;
+import org.ruvale.query.plan.Release;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -141,6 +144,11 @@ public final class ResultBuilder {
             .mapToLong(Mechanism.Part::likelyReleasedCount)
             .max()
             .orElseThrow());
+    IntStream.range(0, study.entries().size())
+        .mapToObj(index -> findLikelyLevelCount(query, index))
+        .flatMapToLong(OptionalLong::stream)
+        .max()
+        .ifPresent(count -> summary.put("smallest_likely_level", count));
     summary.put(
         "gated_counts",
         study.entries().stream()
@@ -168,6 +176,21 @@ public final class ResultBuilder {
     summary.put("shared_bits_per_record", CostModel.countSharedPlanes(query.plan()));
     summary.put("estimated_gates_per_record", query.estimatedGatesPerRecord());
     return summary.toString().getBytes(UTF_8);
+  }
+
+  private static OptionalLong findLikelyLevelCount(CompiledQuery query, int index) {
+    Mechanism mechanism = query.mechanism();
+    Release release = mechanism.releases().get(mechanism.getReleaseIndex(index));
+    return LikelyLevels.findLikelyCount(
+        query.study().entries().get(index).measure(),
+        new Released(
+            release,
+            mechanism.parts().get(index),
+            new NoisyThresholds(mechanism.parameters()),
+            false,
+            new long[release.statistics().size()],
+            List.of(),
+            new double[0]));
   }
 
   private static void writeCells(
@@ -269,7 +292,7 @@ public final class ResultBuilder {
     }
   }
 
-  private static BiConsumer<Released, ObjectNode> createEstimator(Measure measure) {
+  static BiConsumer<Released, ObjectNode> createEstimator(Measure measure) {
     return switch (measure) {
       case Measure.Count _ -> (released, cell) -> cell.put("count", released.values()[0]);
       case Measure.Rate _ -> SummaryEstimators::writeRate;

@@ -170,7 +170,7 @@ public final class PlaintextRelease {
   }
 
   /** A discrete Gaussian sample is a Laplace one, accepted with the ratio of their weights. */
-  private static long sampleNoise(Noise noise, RandomGenerator random) {
+  public static long sampleNoise(Noise noise, RandomGenerator random) {
     double scale = noise.scale();
     while (true) {
       long sample = sampleLaplace(noise.isGaussian() ? scale + 1 : scale, random);

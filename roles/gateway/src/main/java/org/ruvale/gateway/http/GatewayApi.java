@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
 import io.javalin.config.JavalinConfig;
+import io.javalin.http.BadRequestResponse;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
@@ -28,6 +29,7 @@ import org.ruvale.gateway.admission.QueryService;
 import org.ruvale.gateway.admission.Submission;
 import org.ruvale.gateway.admission.UnknownOutcomeException;
 import org.ruvale.node.NodeContext;
+import org.ruvale.node.QueryParameters;
 import org.ruvale.node.RequestBodies;
 import org.ruvale.query.Pricing;
 import org.ruvale.query.QueryCompiler;
@@ -37,6 +39,7 @@ import org.ruvale.wire.ControlProject;
 import org.ruvale.wire.ControlQuery;
 import org.ruvale.wire.ControlResponse;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The routes of the HTTPS API. Each request runs on a virtual thread, so waiting is free. */
 public final class GatewayApi {
@@ -54,6 +57,7 @@ public final class GatewayApi {
   private final ProjectClient projects;
   private final QueryService queries;
   private final NetworkStatus status;
+  private final DryRunPredictions predictions = new DryRunPredictions();
   private final DummyDataQueries dummyDataQueries = new DummyDataQueries();
 
   public GatewayApi(
@@ -136,7 +140,8 @@ public final class GatewayApi {
           http, text, AdmittedPlans.getQuerySettings(context.network()), pricing);
       return;
     }
-    Requests.checkParameters(http, List.of("epoch", "timeout", "dry_run", "dummy_data", "format"));
+    Requests.checkParameters(
+        http, List.of("epoch", "timeout", "dry_run", "assume", "dummy_data", "format"));
     ResultFormat format = ResultFormat.readFrom(http);
     Submission submission =
         new Submission(
@@ -147,8 +152,19 @@ public final class GatewayApi {
             Duration.ofSeconds(
                 Requests.readNumber(http, "timeout", DEFAULT_TIMEOUT_SECONDS, MAX_TIMEOUT_SECONDS)),
             Requests.readIdempotencyKey(http));
+    String assumed = QueryParameters.parseRequest(http).getValue("assume");
     if (Requests.readFlag(http, "dry_run")) {
-      sendJson(http, Documents.toBytes(queries.previewQuery(submission)));
+      ObjectNode report = queries.previewQuery(submission);
+      if (assumed != null) {
+        var compiler = new QueryCompiler(AdmittedPlans.getQuerySettings(context.network()));
+        report.set(
+            "predictions",
+            predictions.predictReleases(
+                compiler.compile(text, pricing), DryRunPredictions.parseAssumptions(assumed)));
+      }
+      sendJson(http, Documents.toBytes(report));
+    } else if (assumed != null) {
+      throw new BadRequestResponse("Parameter assume requires dry_run=true");
     } else {
       sendQuery(http, format, queries.submitQuery(submission, Requests.readWait(http)));
     }

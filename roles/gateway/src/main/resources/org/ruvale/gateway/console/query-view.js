@@ -63,6 +63,7 @@ export async function initializeQueryView() {
   showDictionary();
   initializeEditor(() => {
     getElement("error").hidden = true;
+    getElement("predictions").replaceChildren();
     scheduleValidation();
   });
   budgetEvents.addEventListener("change", scheduleValidation);
@@ -86,6 +87,10 @@ export async function initializeQueryView() {
     runAction(() => runQuery(free ? `&epoch=${epoch}` : "", queryId));
   };
   getElement("run-dummy").onclick = () => runAction(runOnDummyData);
+  getElement("assumptions").onsubmit = (event) => {
+    event.preventDefault();
+    runAction(predictReleases);
+  };
   getElement("refresh").onclick = () => {
     const { query_id: queryId } = state.validation.refreshEstimate;
     runAction(() => runQuery(`&epoch=${state.shown.newerEpoch}`, queryId));
@@ -178,6 +183,20 @@ async function validateQuery() {
     if (error ? !error.problem?.position : estimate.refusal) {
       validationTimer = setTimeout(validateQuery, REVALIDATION_DELAY_MILLISECONDS);
     }
+  }
+}
+
+/** Shows each measure's chance of release for the assumed counts. This spends nothing. */
+async function predictReleases() {
+  const text = getQueryText();
+  const assumptions = encodeURIComponent(getElement("assume").value);
+  getElement("predictions").replaceChildren();
+  const { predictions } = await fetchDocument(
+    `${getProjectPath()}/queries?dry_run=true&assume=${assumptions}`,
+    { body: text },
+  );
+  if (text === getQueryText()) {
+    getElement("predictions").replaceChildren(createTable(predictions));
   }
 }
 
