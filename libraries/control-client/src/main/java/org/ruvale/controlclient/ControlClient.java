@@ -10,8 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -51,7 +49,7 @@ public final class ControlClient implements AutoCloseable {
   public static final String POSITION_FILE = "control-position";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
-  private static final long FLUSH_INTERVAL_MILLIS = 250;
+  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(250);
   private static final int MAX_ORDERED_ATTEMPT_COUNT = 100;
   private static final ControlEmpty EMPTY = ControlEmpty.getDefaultInstance();
 
@@ -61,9 +59,7 @@ public final class ControlClient implements AutoCloseable {
   private final StateWatcher watcher;
   private final Cache<EpochNumber, ControlEpoch> epochs =
       CacheBuilder.newBuilder().maximumSize(64).build();
-  private final ScheduledExecutorService flusher =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("control-position").factory());
+  private final Thread flusher;
 
   /** Control's majority time minus the monotonic time. */
   private volatile OptionalLong majorityOffsetMillis = OptionalLong.empty();
@@ -75,7 +71,6 @@ public final class ControlClient implements AutoCloseable {
    * @param channels returns the cached channel to a control node
    * @param positionFile stores the highest position seen; null for a short-lived client
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // The task runs until close().
   public ControlClient(
       Supplier<List<String>> members,
       Function<String, ? extends Channel> channels,
@@ -84,12 +79,13 @@ public final class ControlClient implements AutoCloseable {
     startIndex = positions.getPosition().getIndex();
     connection = new LeaderConnection(members, channels, positions);
     watcher = new StateWatcher(connection, positions);
+    flusher =
+        Thread.ofPlatform()
+            .daemon()
+            .name("control-position")
+            .unstarted(Loops.exitOnFailure(() -> positions.flushPositions(FLUSH_INTERVAL)));
     if (positionFile != null) {
-      flusher.scheduleWithFixedDelay(
-          Loops.continueOnFailure(positions::flushPosition),
-          0,
-          FLUSH_INTERVAL_MILLIS,
-          TimeUnit.MILLISECONDS);
+      flusher.start();
     }
   }
 
@@ -321,7 +317,7 @@ public final class ControlClient implements AutoCloseable {
   @Override
   public void close() {
     watcher.close();
-    flusher.shutdown();
+    flusher.interrupt();
     positions.flushPosition();
   }
 

@@ -1,5 +1,6 @@
 package org.ruvale.controlclient;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.Context;
@@ -86,8 +87,10 @@ final class LeaderConnection {
     return historyLost;
   }
 
+  /** Returns a stub whose observers run on the event loop, and so must not block. */
   ControlServiceGrpc.ControlServiceStub createStub(String member) {
     return ControlServiceGrpc.newStub(channels.apply(member))
+        .withExecutor(MoreExecutors.directExecutor())
         .withMaxInboundMessageSize(RpcChannels.MAX_MESSAGE_BYTES);
   }
 

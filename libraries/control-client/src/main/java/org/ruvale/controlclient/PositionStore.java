@@ -3,10 +3,12 @@ package org.ruvale.controlclient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.wire.ControlPosition;
@@ -25,7 +27,7 @@ final class PositionStore {
   private final @Nullable Path file;
   private final Object flushLock = new Object();
   private ControlPosition position = ControlPosition.getDefaultInstance();
-  private long flushedIndex;
+  private volatile long flushedIndex;
 
   /** Loads {@code file} if it exists; with null the position is kept in memory only. */
   PositionStore(@Nullable Path file) {
@@ -43,6 +45,26 @@ final class PositionStore {
   synchronized void advancePosition(ControlPosition seen) {
     if (seen.getIndex() > position.getIndex()) {
       position = seen;
+      notifyAll();
+    }
+  }
+
+  /** Flushes each new position, at most once in {@code interval}, until it is interrupted. */
+  void flushPositions(Duration interval) {
+    try {
+      while (true) {
+        awaitUnflushedPosition();
+        flushPosition();
+        Thread.sleep(interval);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized void awaitUnflushedPosition() throws InterruptedException {
+    while (position.getIndex() == flushedIndex) {
+      wait();
     }
   }
 
@@ -63,6 +85,8 @@ final class PositionStore {
           }
         }
         flushedIndex = current.getIndex();
+      } catch (ClosedByInterruptException e) {
+        LOG.debug("The client is closing, and writes its position itself");
       } catch (IOException e) {
         LOG.warn("Cannot write the control log position to {}: {}", file, e.toString());
       }

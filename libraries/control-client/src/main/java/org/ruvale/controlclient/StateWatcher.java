@@ -128,7 +128,6 @@ final class StateWatcher implements AutoCloseable {
 
   /** Returns when the stream ends, its heartbeats stop, or another member becomes the leader. */
   private void followStream(String member) throws InterruptedException {
-    BlockingQueue<Optional<ControlUpdate>> updates = new LinkedBlockingQueue<>();
     NetworkState streamed = findState().orElse(NetworkState.EMPTY);
     var request =
         ControlWatchRequest.newBuilder()
@@ -137,14 +136,11 @@ final class StateWatcher implements AutoCloseable {
             .setAllowsForwarding(connection.isForwarding())
             .build();
     try (Context.CancellableContext context = Context.ROOT.withCancellation()) {
-      context.run(() -> connection.createStub(member).watch(request, new QueueObserver(updates)));
-      var detector =
-          new FailureDetector(MIN_HEARTBEAT_TIMEOUT, MAX_HEARTBEAT_TIMEOUT, Ticker.systemTicker());
-      // The first update also waits for the connection and the whole state.
-      Duration timeout = MAX_HEARTBEAT_TIMEOUT;
+      var stream = new WatchStream(member);
+      context.run(() -> connection.createStub(member).watch(request, stream));
       while (member.equals(connection.getLeader())) {
-        Optional<ControlUpdate> update = updates.poll(timeout.toMillis(), TimeUnit.MILLISECONDS);
-        if (update == null || update.isEmpty()) {
+        Optional<ControlUpdate> update = stream.awaitUpdate();
+        if (update.isEmpty()) {
           return;
         }
         if (update.get().hasPosition()) {
@@ -152,19 +148,48 @@ final class StateWatcher implements AutoCloseable {
           streamed = streamed.applyUpdate(update.get());
           offerState(streamed);
         }
-        positions.advancePosition(update.get().getHeartbeatPosition());
-        detector.recordHeartbeat();
-        timeout = detector.getTimeout();
       }
     }
   }
 
-  /** Queues each update, and an empty value at the end of the stream. */
-  private record QueueObserver(BlockingQueue<Optional<ControlUpdate>> updates)
-      implements StreamObserver<ControlUpdate> {
+  /** Handles heartbeats on the event loop, so that only changes wake the watching thread. */
+  private final class WatchStream implements StreamObserver<ControlUpdate> {
+    private final String member;
+
+    /** An empty value ends the stream. */
+    private final BlockingQueue<Optional<ControlUpdate>> updates = new LinkedBlockingQueue<>();
+
+    private final FailureDetector detector =
+        new FailureDetector(MIN_HEARTBEAT_TIMEOUT, MAX_HEARTBEAT_TIMEOUT, Ticker.systemTicker());
+    private volatile boolean hasReceivedUpdate;
+
+    WatchStream(String member) {
+      this.member = member;
+    }
+
+    /** Returns the next update, or nothing if the stream has ended or its heartbeats stopped. */
+    Optional<ControlUpdate> awaitUpdate() throws InterruptedException {
+      while (true) {
+        // The first update also waits for the connection and the whole state.
+        Duration timeout = hasReceivedUpdate ? detector.getTimeout() : MAX_HEARTBEAT_TIMEOUT;
+        long remainingNanos = timeout.minus(detector.getTimeSinceHeartbeat()).toNanos();
+        Optional<ControlUpdate> update = updates.poll(remainingNanos, TimeUnit.NANOSECONDS);
+        if (update != null) {
+          return update;
+        } else if (remainingNanos <= 0) {
+          return Optional.empty();
+        }
+      }
+    }
+
     @Override
     public void onNext(ControlUpdate update) {
-      updates.add(Optional.of(update));
+      detector.recordHeartbeat();
+      hasReceivedUpdate = true;
+      positions.advancePosition(update.getHeartbeatPosition());
+      if (update.hasPosition() || !member.equals(connection.getLeader())) {
+        updates.add(Optional.of(update));
+      }
     }
 
     @Override

@@ -56,15 +56,17 @@ public final class Node implements AutoCloseable {
     context.rpcServer().start();
     diskProbeThread = context.getDiskProbe().startProbes(context);
     monitoring = new MonitoringServer(context, role);
+    Runnable reload = Loops.continueOnFailure(() -> context.reloadNetwork(checkSettings));
+    Runnable logHealth = Loops.continueOnFailure(context.getHealth()::logChanges);
     var _ =
         reloader.scheduleWithFixedDelay(
-            Loops.continueOnFailure(() -> context.reloadNetwork(checkSettings)),
-            1,
+            () -> {
+              reload.run();
+              logHealth.run();
+            },
+            0,
             1,
             TimeUnit.SECONDS);
-    var _ =
-        reloader.scheduleWithFixedDelay(
-            Loops.continueOnFailure(context.getHealth()::logChanges), 0, 1, TimeUnit.SECONDS);
   }
 
   public NodeContext getContext() {

@@ -12,36 +12,33 @@ import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.ruvale.config.NodeDescriptor;
-import org.ruvale.node.Loops;
 import org.ruvale.security.TlsIdentity;
 
 /** Shared mutual-TLS gRPC channels, one for each peer. Callers set their own deadlines. */
 public final class RpcChannels implements AutoCloseable {
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
-  static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
+
+  /**
+   * The limit of gRPC's automatic sizing, whose pings would add two wake-ups to small messages.
+   */
+  static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+
   private static final long RECONNECT_INTERVAL_MILLIS = 300;
 
   private final TlsIdentity identity;
   private final Map<NodeDescriptor, ManagedChannel> channels = new ConcurrentHashMap<>();
-  private final ScheduledExecutorService reconnector =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("rpc-reconnect").daemon().factory());
+  private final Executor reconnector =
+      CompletableFuture.delayedExecutor(
+          RECONNECT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
 
   public RpcChannels(TlsIdentity identity) {
     this.identity = identity;
-    var _ =
-        reconnector.scheduleWithFixedDelay(
-            Loops.continueOnFailure(this::reconnectFailedChannels),
-            RECONNECT_INTERVAL_MILLIS,
-            RECONNECT_INTERVAL_MILLIS,
-            TimeUnit.MILLISECONDS);
   }
 
   /** Returns the channel to {@code node}; the handshake verifies that the server is that node. */
@@ -50,38 +47,46 @@ public final class RpcChannels implements AutoCloseable {
   }
 
   private ManagedChannel openChannel(NodeDescriptor node) {
-    return NettyChannelBuilder.forAddress(
-            node.host(),
-            node.rpcPort(),
-            CompositeChannelCredentials.create(
-                TlsChannelCredentials.newBuilder()
-                    .keyManager(identity.getKeyManager())
-                    .trustManager(identity.getTrustManager(node))
-                    .build(),
-                new ServerCheck(node)))
-        .proxyDetector(_ -> null)
-        .disableServiceConfigLookUp()
-        .disableRetry()
-        .intercept(new ProtocolVersionCheck())
-        .maxInboundMessageSize(MAX_MESSAGE_BYTES)
-        .initialFlowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
-        .keepAliveTime(10, TimeUnit.SECONDS)
-        .keepAliveTimeout(10, TimeUnit.SECONDS)
-        .build();
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(
+                node.host(),
+                node.rpcPort(),
+                CompositeChannelCredentials.create(
+                    TlsChannelCredentials.newBuilder()
+                        .keyManager(identity.getKeyManager())
+                        .trustManager(identity.getTrustManager(node))
+                        .build(),
+                    new ServerCheck(node)))
+            .proxyDetector(_ -> null)
+            .disableServiceConfigLookUp()
+            .disableRetry()
+            .intercept(new ProtocolVersionCheck())
+            .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+            .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+            .keepAliveTime(10, TimeUnit.SECONDS)
+            .keepAliveTimeout(10, TimeUnit.SECONDS)
+            .build();
+    watchChannel(channel);
+    return channel;
   }
 
   /** gRPC's own backoff grows to two minutes, which would delay the use of a restarted node. */
-  private void reconnectFailedChannels() {
-    for (ManagedChannel channel : channels.values()) {
-      if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
-        channel.resetConnectBackoff();
-      }
+  private void watchChannel(ManagedChannel channel) {
+    ConnectivityState state = channel.getState(false);
+    if (state == ConnectivityState.TRANSIENT_FAILURE) {
+      reconnector.execute(() -> {
+        if (channel.getState(false) == state) {
+          channel.resetConnectBackoff();
+        }
+        watchChannel(channel);
+      });
+    } else if (state != ConnectivityState.SHUTDOWN) {
+      channel.notifyWhenStateChanged(state, () -> watchChannel(channel));
     }
   }
 
   @Override
   public void close() {
-    reconnector.shutdownNow();
     channels.values().forEach(ManagedChannel::shutdownNow);
   }
 

@@ -2,11 +2,13 @@ package org.ruvale.rpc;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.BindableService;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -19,6 +21,11 @@ import io.grpc.util.MutableHandlerRegistry;
 import io.grpc.util.TransmitStatusRuntimeExceptionInterceptor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.ruvale.security.Principal;
@@ -30,6 +37,9 @@ import org.ruvale.security.TlsIdentity;
  */
 public final class RpcServer implements AutoCloseable {
   private final MutableHandlerRegistry services = new MutableHandlerRegistry();
+  private final Set<String> nonBlockingMethods = ConcurrentHashMap.newKeySet();
+  private final ExecutorService handlerExecutor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("rpc-handler-", 0).daemon().factory());
   private final TlsIdentity identity;
   private final Server server;
 
@@ -44,8 +54,10 @@ public final class RpcServer implements AutoCloseable {
                     .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
                     .build())
             .fallbackHandlerRegistry(services)
+            .directExecutor()
+            .callExecutor(this::selectExecutor)
             .maxInboundMessageSize(RpcChannels.MAX_MESSAGE_BYTES)
-            .initialFlowControlWindow(RpcChannels.FLOW_CONTROL_WINDOW_BYTES)
+            .flowControlWindow(RpcChannels.FLOW_CONTROL_WINDOW_BYTES)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .keepAliveTime(30, TimeUnit.SECONDS)
@@ -62,6 +74,14 @@ public final class RpcServer implements AutoCloseable {
             new Authorizer(identity, policy)));
   }
 
+  /**
+   * Runs the handler and the callbacks of {@code method} on the event loop, which saves three
+   * thread wake-ups for each call. They must not block.
+   */
+  public void markNonBlocking(MethodDescriptor<?, ?> method) {
+    nonBlockingMethods.add(method.getFullMethodName());
+  }
+
   public void start() throws IOException {
     server.start();
   }
@@ -69,6 +89,13 @@ public final class RpcServer implements AutoCloseable {
   @Override
   public void close() {
     server.shutdownNow();
+  }
+
+  private <RequestT, ResponseT> Executor selectExecutor(
+      ServerCall<RequestT, ResponseT> call, Metadata headers) {
+    return nonBlockingMethods.contains(call.getMethodDescriptor().getFullMethodName())
+        ? MoreExecutors.directExecutor()
+        : handlerExecutor;
   }
 
   private record Authorizer(TlsIdentity identity, AccessPolicy policy)

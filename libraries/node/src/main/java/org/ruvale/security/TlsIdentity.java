@@ -33,6 +33,15 @@ import org.ruvale.config.Role;
 /** A certificate with its private key, and the rule for which peers belong to the network. */
 public final class TlsIdentity {
   private static final String[] PROTOCOLS = {"TLSv1.3"};
+  private static final String MEMBERSHIP_KEY = Membership.class.getName();
+
+  /** A session's last successful check. Every call and every streamed message repeats it. */
+  private record Membership(Principal peer, NetworkConfig description) {
+    @SuppressWarnings("ReferenceEquality") // Equal copies only cause another check.
+    boolean isBasedOn(NetworkConfig current) {
+      return description == current;
+    }
+  }
 
   private final Supplier<NetworkConfig> network;
   private final X509Certificate certificate;
@@ -134,12 +143,19 @@ public final class TlsIdentity {
 
   /** Returns the peer of {@code session}, if it still is a member of the network. */
   public Principal authenticatePeer(SSLSession session) throws SSLPeerUnverifiedException {
+    NetworkConfig description = network.get();
+    if (session.getValue(MEMBERSHIP_KEY) instanceof Membership membership
+        && membership.isBasedOn(description)) {
+      return membership.peer();
+    }
     X509Certificate peer = (X509Certificate) session.getPeerCertificates()[0];
-    if (!isMember(peer)) {
+    if (!isMember(peer, description)) {
       throw new SSLPeerUnverifiedException(
           peer.getSubjectX500Principal() + " is revoked or not in the network description");
     }
-    return Principal.fromCertificate(peer);
+    Principal principal = Principal.fromCertificate(peer);
+    session.putValue(MEMBERSHIP_KEY, new Membership(principal, description));
+    return principal;
   }
 
   /**
@@ -166,11 +182,14 @@ public final class TlsIdentity {
 
   /** Returns whether the network description accepts {@code peer}. */
   public boolean isMember(X509Certificate peer) {
+    return isMember(peer, network.get());
+  }
+
+  private static boolean isMember(X509Certificate peer, NetworkConfig description) {
     Principal principal = Principal.fromCertificate(peer);
-    return !isRevoked(peer)
+    return !description.isRevoked(peer)
         && (principal.role() == Role.ADMIN
-            || network
-                .get()
+            || description
                 .findNode(principal.name())
                 .map(Principal::fromNode)
                 .filter(principal::equals)

@@ -1,7 +1,10 @@
 package org.ruvale.trace;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +32,9 @@ public record KernelCounters(
     long sentBytes,
     long diskReadBytes,
     long diskWrittenBytes) {
+  /** Three numbers of at most 20 digits, with their separators. */
+  private static final int MAX_SCHEDSTAT_BYTES = 63;
+
   private static final Splitter FIELDS =
       Splitter.on(CharMatcher.anyOf(" :")).omitEmptyStrings().trimResults();
 
@@ -52,7 +58,14 @@ public record KernelCounters(
 
   /** Returns how long the calling thread has been runnable without a core. */
   static long readThreadRunQueueNanos() {
-    return sumFields(readLines("/proc/thread-self/schedstat"), _ -> true, 1);
+    // Each lane reads it twice, and a buffered reader would cost more than the system calls.
+    try (var input = new FileInputStream("/proc/thread-self/schedstat")) {
+      byte[] bytes = new byte[MAX_SCHEDSTAT_BYTES];
+      String line = new String(bytes, 0, input.read(bytes), US_ASCII);
+      return Long.parseLong(line, line.indexOf(' ') + 1, line.lastIndexOf(' '), 10);
+    } catch (IOException e) {
+      return 0;
+    }
   }
 
   private static long sumFields(List<String> lines, Predicate<String> filter, int... indexes) {

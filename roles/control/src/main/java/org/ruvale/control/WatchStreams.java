@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.grpc.stub.ServerCallStreamObserver;
 import java.time.Duration;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -80,6 +81,9 @@ final class WatchStreams implements AutoCloseable {
           nextHeartbeat = System.nanoTime() + HEARTBEAT_INTERVAL.toNanos();
         }
         boolean leader = isLeader.getAsBoolean();
+        ControlState.View view = state.getView();
+        // Nearly all subscribers have the same state, so one comparison serves them.
+        Map<NetworkState, ControlUpdate> changesBySentState = new IdentityHashMap<>();
         for (Subscriber subscriber : List.copyOf(sentStates.keySet())) {
           try {
             if (subscriber.stream().isCancelled()
@@ -87,7 +91,7 @@ final class WatchStreams implements AutoCloseable {
               sentStates.remove(subscriber);
               subscriber.stream().onCompleted();
             } else if (subscriber.stream().isReady()) {
-              sendUpdate(subscriber, state.getView(), heartbeat);
+              sendUpdate(subscriber, view, changesBySentState, heartbeat);
             }
           } catch (RuntimeException e) {
             // Without heartbeats, its client opens a new stream.
@@ -104,12 +108,21 @@ final class WatchStreams implements AutoCloseable {
     }
   }
 
-  private void sendUpdate(Subscriber subscriber, ControlState.View view, boolean heartbeat) {
-    NetworkState sent = requireNonNull(sentStates.put(subscriber, view.network()));
-    ControlUpdate changed =
-        sent.index() == view.network().index()
-            ? ControlUpdate.getDefaultInstance()
-            : subscriber.visibility().describeChanges(sent, view.network()).build();
+  private void sendUpdate(
+      Subscriber subscriber,
+      ControlState.View view,
+      Map<NetworkState, ControlUpdate> changesBySentState,
+      boolean heartbeat) {
+    NetworkState sent = requireNonNull(sentStates.get(subscriber));
+    ControlUpdate changed = ControlUpdate.getDefaultInstance();
+    // A stream that was added during this round can have a later state than the view.
+    if (sent.index() < view.network().index()) {
+      sentStates.put(subscriber, view.network());
+      ControlUpdate changes =
+          changesBySentState.computeIfAbsent(
+              sent, _ -> Visibility.findChanges(sent, view.network()));
+      changed = subscriber.visibility().filterChanges(changes).build();
+    }
     if (changed.getSerializedSize() > 0) {
       subscriber.stream().onNext(changed.toBuilder().setPosition(view.position()).build());
     } else if (heartbeat && subscriber.visibility().caller().role() == Role.AGGREGATOR) {

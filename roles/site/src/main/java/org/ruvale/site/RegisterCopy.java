@@ -27,6 +27,7 @@ import org.ruvale.wire.SiteUnchangedUploads;
  */
 final class RegisterCopy {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(1);
 
   private final ControlClient control;
   private final String key;
@@ -108,7 +109,7 @@ final class RegisterCopy {
     return isSynchronized;
   }
 
-  /** Copies the newer value, and then waits briefly for a change. */
+  /** Copies the newer value, and then waits for a change. */
   void synchronizeValue() throws IOException {
     if (!isSynchronized) {
       restoreValue(configuredValue);
@@ -131,7 +132,7 @@ final class RegisterCopy {
         AtomicFiles.write(file, current.toByteArray());
       }
     }
-    control.awaitState(state -> !getValue(state).equals(current), POLL_INTERVAL);
+    control.awaitState(state -> !getValue(state).equals(current), CHANGE_TIMEOUT);
   }
 
   /** Merges {@code stored} into the register, and returns a value of it that includes the merge. */

@@ -70,6 +70,7 @@ public final class SiteNode implements RoleServer {
   private static final Duration KEY_CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration INDEX_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MARKER_CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final Duration STATE_CHANGE_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration SCRUB_INTERVAL = Duration.ofMinutes(15);
 
   // Far longer than any upload takes from its stored segment to its commit.
@@ -189,8 +190,11 @@ public final class SiteNode implements RoleServer {
           }
         });
     tasks.startTask("mark-initialized", MARKER_CHECK_INTERVAL, this::synchronizeMarker);
-    tasks.startTask("distribute-keys", KEY_CHECK_INTERVAL, keys::distributeKeys);
-    tasks.startTask("publish-ticket-key", KEY_CHECK_INTERVAL, authorizer::publishTicketKey);
+    tasks.startTask("distribute-keys", Duration.ZERO, this::distributeKeys);
+    tasks.startTask(
+        "publish-ticket-key",
+        KEY_CHECK_INTERVAL,
+        () -> runAndAwaitChange(authorizer::publishTicketKey));
     registerCopies.forEach(
         copy -> tasks.startTask("copy-" + copy.getKey(), Duration.ZERO, copy::synchronizeValue));
     tasks.startTask("publish-standby", Duration.ZERO, standby::publishNextBatches);
@@ -271,6 +275,7 @@ public final class SiteNode implements RoleServer {
             .allow(SiteServiceGrpc.getComputeLiveRowDigestMethod(), Role.SHUFFLER)
             .allow(SiteServiceGrpc.getCountUploadsMethod(), Role.SHUFFLER)
             .allow(SiteServiceGrpc.getPullColumnSharesMethod(), Role.AGGREGATOR));
+    server.markNonBlocking(SiteServiceGrpc.getPullColumnSharesMethod());
     var standbyShares = new StandbyShareSource(secrets.standbyMasks());
     server.register(
         new StandbyChunkService(
@@ -291,10 +296,29 @@ public final class SiteNode implements RoleServer {
             .allowPeers(SitePeerServiceGrpc.getGetSettingsMethod(), context.principal()));
   }
 
-  private void synchronizeMarker() throws IOException {
+  private void synchronizeMarker() throws IOException, InterruptedException {
     if (follower.isReady() && areRegistersSynchronized()) {
-      marker.synchronizeMarker(log.getBatchCount() > 0, peerCheck::confirmHistory);
+      runAndAwaitChange(
+          () -> marker.synchronizeMarker(log.getBatchCount() > 0, peerCheck::confirmHistory));
     }
+  }
+
+  /** Runs a task whose only input that changes is control's state, and waits for such a change. */
+  private void runAndAwaitChange(BackgroundTasks.Task task)
+      throws IOException, InterruptedException {
+    long index = control.getState().index();
+    task.run();
+    control.awaitState(state -> state.index() != index, STATE_CHANGE_TIMEOUT);
+  }
+
+  /** Distributes the keys, and waits until control's state or the network description changes. */
+  private void distributeKeys() throws InterruptedException {
+    long index = control.getState().index();
+    long networkVersion = context.network().version();
+    keys.distributeKeys();
+    do {
+      Thread.sleep(KEY_CHECK_INTERVAL);
+    } while (control.getState().index() == index && context.network().version() == networkVersion);
   }
 
   private void checkControlHasHistory() {

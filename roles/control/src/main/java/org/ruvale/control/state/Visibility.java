@@ -53,33 +53,57 @@ public record Visibility(Principal caller) {
 
   /** Returns the visible differences between two states, without a position. */
   public ControlUpdate.Builder describeChanges(NetworkState before, NetworkState after) {
+    return filterChanges(findChanges(before, after));
+  }
+
+  /** Returns all differences between two states, which no caller may receive unfiltered. */
+  public static ControlUpdate findChanges(NetworkState before, NetworkState after) {
     ControlUpdate.Builder update = ControlUpdate.newBuilder();
     for (ControlWatermark head : after.heads().values()) {
       if (!head.equals(before.heads().get(head.getSite()))) {
-        filterWatermark(head).ifPresent(update::addHeads);
+        update.addHeads(head);
       }
     }
     for (ControlRegister register : after.registers().values()) {
-      if (!register.equals(before.registers().get(register.getKey()))
-          && Permissions.mayReadRegister(caller, register.getKey())) {
+      if (!register.equals(before.registers().get(register.getKey()))) {
         update.addRegisters(register);
       }
     }
     for (String key : before.registers().keySet()) {
-      if (!after.registers().containsKey(key) && Permissions.mayReadRegister(caller, key)) {
+      if (!after.registers().containsKey(key)) {
         update.addRegisters(ControlRegister.newBuilder().setKey(key));
       }
     }
     if (after.latestEpoch().getNumber() != before.latestEpoch().getNumber()) {
-      update.setLatestEpoch(filterEpoch(after.latestEpoch()));
+      update.setLatestEpoch(after.latestEpoch());
     }
     if (!after.retainedEpochs().equals(before.retainedEpochs())) {
       after.retainedEpochs().forEach(epoch -> update.addRetainedEpochs(epoch.value()));
     }
-    if (caller.role() != Role.SITE && after.lease().getToken() != before.lease().getToken()) {
+    if (after.lease().getToken() != before.lease().getToken()) {
       update.setLease(after.lease());
     }
-    return update;
+    return update.build();
+  }
+
+  /** Returns the visible part of a result of {@link #findChanges}. */
+  public ControlUpdate.Builder filterChanges(ControlUpdate changes) {
+    ControlUpdate.Builder update = ControlUpdate.newBuilder();
+    for (ControlWatermark head : changes.getHeadsList()) {
+      filterWatermark(head).ifPresent(update::addHeads);
+    }
+    for (ControlRegister register : changes.getRegistersList()) {
+      if (Permissions.mayReadRegister(caller, register.getKey())) {
+        update.addRegisters(register);
+      }
+    }
+    if (changes.hasLatestEpoch()) {
+      update.setLatestEpoch(filterEpoch(changes.getLatestEpoch()));
+    }
+    if (caller.role() != Role.SITE && changes.hasLease()) {
+      update.setLease(changes.getLease());
+    }
+    return update.addAllRetainedEpochs(changes.getRetainedEpochsList());
   }
 
   /** Of a query that excludes the site, only the cursor for paging remains. */
