@@ -159,6 +159,7 @@ public final class QueryAttempt {
     }
     SessionLinks links = session.links();
     linksById.put(id, links);
+    var _ = query.thenAccept(loaded -> links.setQueryStart(loaded.getAge().startMillis()));
     links.addEndListener(_ -> linksById.remove(id));
     if (call.getEnd().isDone()) {
       abortSession(id);

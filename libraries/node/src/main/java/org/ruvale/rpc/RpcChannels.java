@@ -24,9 +24,7 @@ import org.ruvale.security.TlsIdentity;
 public final class RpcChannels implements AutoCloseable {
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
 
-  /**
-   * The limit of gRPC's automatic sizing, whose pings would add two wake-ups to small messages.
-   */
+  /** The limit of gRPC's automatic sizing, whose pings would add two wake-ups to small messages. */
   static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 
   private static final long RECONNECT_INTERVAL_MILLIS = 300;

@@ -197,9 +197,9 @@ public final class LinkNetwork implements AutoCloseable {
     if (links != null) {
       links.recordActivity();
       if (signal.getPing()) {
-        links.sendSignal(signal.toBuilder().clearPing().build());
+        links.sendSignal(signal.toBuilder().clearPing().setArrivalNanos(ticker.read()).build());
       } else if (signal.hasPingNanos()) {
-        links.getRoundTrips().recordAnswer(signal.getPingNanos());
+        links.recordAnswer(signal.getPingNanos(), signal.getArrivalNanos());
       }
     }
   }
@@ -222,9 +222,8 @@ public final class LinkNetwork implements AutoCloseable {
       peers.stream().map(linksByPeer::get).filter(Objects::nonNull).forEach(activeLinks::add);
     });
     activeLinks.removeIf(this::failIfTimedOut);
-    activeLinks.forEach(links ->
-        links.sendSignal(
-            AggregatorSignal.newBuilder().setPing(true).setPingNanos(ticker.read()).build()));
+    activeLinks.forEach(links -> links.sendPing(ticker.read()));
+    linksByPeer.values().forEach(links -> links.getWindow().expirePings());
     watchedLinks = activeLinks;
   }
 
