@@ -83,7 +83,7 @@ final class WatchStreams implements AutoCloseable {
         boolean leader = isLeader.getAsBoolean();
         ControlState.View view = state.getView();
         // Nearly all subscribers have the same state, so one comparison serves them.
-        Map<NetworkState, ControlUpdate> changesBySentState = new IdentityHashMap<>();
+        var changesBySentState = new IdentityHashMap<NetworkState, ControlUpdate>();
         for (Subscriber subscriber : List.copyOf(sentStates.keySet())) {
           try {
             if (subscriber.stream().isCancelled()
@@ -111,7 +111,7 @@ final class WatchStreams implements AutoCloseable {
   private void sendUpdate(
       Subscriber subscriber,
       ControlState.View view,
-      Map<NetworkState, ControlUpdate> changesBySentState,
+      IdentityHashMap<NetworkState, ControlUpdate> changesBySentState,
       boolean heartbeat) {
     NetworkState sent = requireNonNull(sentStates.get(subscriber));
     ControlUpdate changed = ControlUpdate.getDefaultInstance();
