@@ -87,6 +87,8 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Layouts: immutable segments with tombstones](decisions/layouts.md)
 - [Share caches](decisions/share-caches.md)
 - [Party links](decisions/party-links.md)
+- [The order of bytes on a long link](decisions/link-priorities.md)
+- [The fixed costs of a query](decisions/fixed-costs.md)
 - [A worker's memory, under overload and after a start](decisions/worker-memory.md)
 - [Why saturated workers left cores idle](decisions/worker-stalls.md)
 

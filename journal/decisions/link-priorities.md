@@ -1,0 +1,49 @@
+# The order of bytes on a long link
+
+## Problem
+
+Each lane is a TCP flow of its own ([party-links.md](party-links.md)), so all lanes' bytes meet in the bottleneck's first-in, first-out queue.
+Between operators with 1 Gbit/s and 20 ms, a round took 14 ms for a lone query, 23 ms at 1 query/s and 43 ms under overload.
+
+## Method
+
+Workers' links in one JVM, through a TUN device whose user-space relay has a rate of 1 Gbit/s, a round trip of 20 ms and a buffer of 100 ms.
+The machine's load average was 60 to 140, so the experiments ran at a raised priority, with the old and the new code at the same time.
+
+## What was tried
+
+A round of 1 KB takes 11 ms on the idle link. "Beside" means beside 20 lanes that send 1 MB in each round. Two runs each with BBR and with CUBIC:
+
+| design | a light round beside them, ms | their Mbit/s |
+|---|---|---|
+| no window | 62 to 82 | 773 to 954 |
+| a window that aims at 1.4 idle round trips | 18 to 24 | 591 to 819 |
+| at 1.75 | 23 to 32 | 779 to 843 |
+
+So the links were already full when there was enough to send. A window alone does not shorten the queue of bursts, because it grows until they fit,
+and a queue in the other direction shrank it. The next designs therefore pace, by the one-way delay. They were timed with 36 synthetic queries
+of 110 rounds, with log-normal sizes and Poisson arrivals, on two pairs of workers that share the link. One run each, in seconds:
+
+| load | design | p50 | p90 | longest |
+|---|---|---|---|---|
+| 390 Mbit/s, normal priority | no window | 2.1 | 5.1 | 6.6 |
+| | the median delay raises and lowers the rate | 2.8 | 7.3 | 9.4 |
+| 390 Mbit/s | no window | 1.6 | 3.8 | 4.4 |
+| | only the least delay lowers it; a query counts as younger for each byte | 1.7 | 3.6 | 5.3 |
+| 610 Mbit/s, BBR | no window | 2.7 | 6.9 | 8.7 |
+| | **only the least delay lowers it; strictly the oldest first** | 3.2 | 7.6 | 8.1 |
+| 610 Mbit/s, CUBIC | no window | 2.8 | 7.6 | 8.7 |
+| | the same | 3.3 | 7.8 | 7.9 |
+
+The longest wait fell by 7 to 10%, and the median rose by 16 to 21%. That is much less than a replay of 70 real queries' lanes over an ideal
+priority link predicts for 1 query/s: a p99 of 6.3 s instead of 10.5 s, and 7.8 s if bytes make a query younger, since the heaviest queries are the p99.
+After these runs, the target of the queueing delay went from 4 to 6 ms, and the limit of a write that never waits from 16 to 32 KB.
+
+## Failures and wrong guesses
+
+- **A starved CPU looks like a queue.** At normal priority and a load average of 137, the rate fell to about 370 Mbit/s, and the mean wait doubled.
+  That is why the rate has a floor, why only a delay of all pings in a round trip lowers it, and why a path below 5 ms has no window.
+- An undamped step of the window oscillated, with queues of more than a round trip.
+- The receiver's reads cannot acknowledge bytes: a lane may compute for long before it reads, and would hold the window meanwhile.
+  The kernel's count of unacknowledged bytes needs a native call on a descriptor that the JDK does not expose.
+- One multiplexed connection would order the bytes too, but only behind the kernel's buffer, and its links took 47% more CPU time.
