@@ -58,6 +58,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Discrete Gaussian noise](decisions/gaussian-noise.md)
 - [Projects that account in zCDP](decisions/zcdp-accounting.md)
 - [Estimators that describe the cohort](decisions/estimators.md)
+- [Predicting a release in the dry run](decisions/dry-run-predictions.md)
 - [Newton fits](decisions/newton-fits.md)
 - [Differences between the counts of a study](decisions/count-differences.md)
 

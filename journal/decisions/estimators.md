@@ -52,6 +52,15 @@ and still missed beside a few extreme values, [which no private interval can cov
 
 Withholding depends on the sample, so it selects the means with few extreme values. Near the limit the interval is longer on that side.
 
+These designs were drawn after the settings were frozen (`ClampedEstimandTest`, `-Dclamping.seed=20270110 -Dclamping.factor=2`), with bounds that clamp up to a third of the values.
+Coverage is of R's value on the clamped data. The width is the largest of any estimate, relative to 3.92 times its root mean squared error.
+
+| measure | designs | released | covered | width |
+|---|---|---|---|---|
+| mean | 64 | 62% of 12,800 | 95.5% | 1.62 |
+| linear | 12 | 63% of 9,600 | 94.8% | 1.14 |
+| logistic, Poisson and Cox | 36 | 77% of 1,584 | 96.1% | |
+
 ## Intervals near a threshold
 
 214 events at a threshold of about 210 had the interval 0 to 0.052. The bound was conditional on the release, and Laplace noise is memoryless: given that it reached the threshold,

@@ -6,7 +6,7 @@
 
 **Cause.** The exposed have only noise in the late intervals. Their relative risk multiplies it, so a risk set or the information becomes negative, and Newton's method has no solution.
 
-**Fix, partial.** If a Cox table has no fit, `PatternEstimator.omitUnfollowedCells` ends each pattern's follow-up where the noise hides its entrants, and the fit is repeated. The omitted
+**First fix.** If a Cox table has no fit, `PatternEstimator.omitUnfollowedCells` ends each pattern's follow-up where the noise hides its entrants, and the fit is repeated. The omitted
 events count towards the existing limit. A fit that was released before is unchanged.
 
 | design, at epsilon 1 | released, before and after |
@@ -19,8 +19,10 @@ events count towards the existing limit. A fit that was released before is uncha
 
 Nothing was tuned. Of the 227 newly released intervals of the random designs, 3 missed the exact fit, which there also adjusts for a weak effect of age. The test compares with R without that covariate.
 
-**What is left.** The noise of the omitted cells stays in the exposure of the earlier ones. Many null fits of the random designs have few exposed events, so their reason is right.
+**Completion.** The noise of the omitted cells had stayed in the exposure of the earlier ones, and a fit that converged with an unstable coefficient was not repeated. With both changed, the first two designs
+are released in 100 of 100 runs each, instead of 54 and 60, and none misses. The variance keeps those cells' noise, which bounds the persons that it hides. On 80 new random designs, 1,397 of 1,600 fits are released instead of 1,393, and 12 miss in either case.
+With the single bin, the interval is still very wide, and a `note` now says to add edges.
 
-**Tests.** `TimeToEventCoverageTest.coxTableIsOftenReleasedIfALevelHasNoFollowUpInLateIntervals`; `coxTableIsAlwaysReleasedIfALevelHasNoFollowUpInLateIntervals` is expected to fail.
+**Test.** `TimeToEventCoverageTest.coxTableIsReleasedIfALevelHasNoFollowUpInLateIntervals`.
 
 **Cost.** A second fit on the gateway, only where the first has failed.

@@ -176,6 +176,29 @@ class EstimatorTest {
         .isCloseTo(1 - rate, within(1e-9));
   }
 
+  /** One level leaves early in the follow-up, inside an interval of the single bin. */
+  @Test
+  void coxTableSaysWhenItsBinsDominateAnInterval() {
+    var design = new StrongEffectDesign(1, 3, 3020, 2.5, 0.5, 600, 2500, 1);
+    CompiledQuery query =
+        compileMeasure(
+            "{type: cox_regression, time: days, event: died, bins: [0, 3650], covariates: {d1: d1}}",
+            1);
+
+    JsonNode cell =
+        new TestPopulation(
+                query.plan(), design.createPersons().stream().map(x -> x.toRecord()).toList())
+            .releaseCell(query, _ -> 1, new SplittableRandom(1));
+
+    assertThat(cell.get("note").asString()).contains("add edges");
+    assertThat(
+            releaseCell(
+                    "{type: cox_regression, time: days, event: died, bins: [0, 730], covariates: {d1: d1}}",
+                    1)
+                .has("note"))
+        .isFalse();
+  }
+
   @Test
   void coxModelCountsTheEventsAtItsLastEdge() {
     String measure =

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,6 +61,37 @@ class PricingTest {
         .isEqualByComparingTo(TOTAL_RHO);
     assertThat(query.plan().releases().getFirst().thresholds().getFirst().noisyThreshold())
         .isBetween(60L, 70L);
+  }
+
+  /**
+   * The rhos of a year's grants convert to its cap at their smallest delta: that of one grant, or
+   * of 300 equal ones that each pay for the thresholds of their queries.
+   */
+  @ParameterizedTest
+  @ValueSource(doubles = {1e-3, 2.5e-6})
+  void twoThousandQueriesADayUnderACapOf100ReleaseCellsOfUnder1000(double delta) {
+    BigDecimal cap = BigDecimal.valueOf(100);
+    BigDecimal rho = ConcentratedPrivacy.convertToRho(cap, BigDecimal.valueOf(delta / 2));
+    String text = "variables: {x: {aggregate: exists, where: age > 80}}\ncohort: x\n" + COUNT;
+
+    CompiledQuery query =
+        COMPILER.compile(text + "budget_share: 0.000001369", Pricing.ofProject(cap, rho));
+
+    long cellSize = query.mechanism().parts().getFirst().likelyReleasedCount();
+    var random = new SplittableRandom(1);
+    long releasedCount =
+        IntStream.range(0, 1000)
+            .filter(_ ->
+                PlanSimulator.releaseCells(query, new long[] {cellSize}, random)
+                    .get(0)
+                    .has("count"))
+            .count();
+    System.out.printf(
+        "delta %s: %d persons, released in %d of 1000 runs%n", delta, cellSize, releasedCount);
+    assertThat(query.cost().rho().multiply(BigDecimal.valueOf(2000 * 365)))
+        .isLessThanOrEqualTo(rho);
+    assertThat(cellSize).isLessThan(1000);
+    assertThat(releasedCount).isGreaterThanOrEqualTo(950);
   }
 
   @ParameterizedTest

@@ -641,20 +641,11 @@ class TimeToEventCoverageTest {
 
   /** The exposed are followed for at most 600 days, so their later cells have only noise. */
   @Test
-  void coxTableIsOftenReleasedIfALevelHasNoFollowUpInLateIntervals(@TempDir Path directory)
+  void coxTableIsReleasedIfALevelHasNoFollowUpInLateIntervals(@TempDir Path directory)
       throws Exception {
     assertThat(simulateLateIntervals(directory))
-        .allMatch(x -> x.releasedCount >= 45)
+        .allMatch(x -> x.releasedCount >= 95)
         .allMatch(Outcome::isNominal);
-  }
-
-  @ExpectedToFail(
-      value = "The noise of the late cells remains in the exposure of the earlier ones",
-      withExceptions = AssertionError.class)
-  @Test
-  void coxTableIsAlwaysReleasedIfALevelHasNoFollowUpInLateIntervals(@TempDir Path directory)
-      throws Exception {
-    assertThat(simulateLateIntervals(directory)).allMatch(x -> x.releasedCount >= 95);
   }
 
   private static List<Outcome> simulateLateIntervals(Path directory) throws Exception {

@@ -61,6 +61,9 @@ final class PatternEstimator {
   /** The share of all events in such intervals from which there is no fit. */
   private static final double MAX_UNORDERED_SHARE = 0.5;
 
+  /** A note explains a standard error that the bins more than double. */
+  private static final double MAX_UNNOTED_VARIANCE_RATIO = 4;
+
   private static final int NUMBER = -1;
 
   /** A column of the design after the intercept: a level's indicator, or a number's level. */
@@ -72,7 +75,7 @@ final class PatternEstimator {
   private final Measure.PatternRegression measure;
   private final Released released;
   private final int[] levelCounts;
-  private final List<Cell> cells;
+  private List<Cell> cells;
   private final List<BitSet> omittedLevels = new ArrayList<>();
   private final Set<Cell> emptyCells = Sets.newIdentityHashSet();
   private List<Cell> keptCells;
@@ -116,9 +119,10 @@ final class PatternEstimator {
       return;
     }
     Optional<String> failure = tryWriteFit(cell, ratioField);
-    if (failure.isPresent()
+    if ((failure.isPresent() || cell.get("coefficients").isNull())
         && measure.model() == Model.COX
         && omitUnfollowedCells(maxOmittedCount - omittedCount)) {
+      cell.remove(List.of("warning", "note"));
       failure = tryWriteFit(cell, ratioField);
     }
     failure.ifPresent(reason -> RegressionFit.writeNoFit(cell, ratioField, reason));
@@ -162,9 +166,24 @@ final class PatternEstimator {
       return Optional.of(Estimates.UNORDERED_CENSORINGS);
     }
     List<Optional<String>> causes = listRareLevelCauses();
-    summarizeFit(modelAt.apply(coefficients), solution.get(), columns, biases, peakBiases.get())
-        .writeFit(
-            cell, ratioField, x -> causes.get(x).orElseGet(() -> explainInstability(columns)));
+    GeneralizedLinearModel fitted = modelAt.apply(coefficients);
+    RegressionFit fit = summarizeFit(fitted, solution.get(), columns, biases, peakBiases.get());
+    fit.writeFit(cell, ratioField, x -> causes.get(x).orElseGet(() -> explainInstability(columns)));
+    if (cox.isPresent()) {
+      double[] noBiases = new double[biases.length];
+      RealMatrix unbinned =
+          summarizeFit(fitted, solution.get(), columns, noBiases, noBiases).covariance();
+      if (IntStream.of(fit.shownIndexes())
+          .anyMatch(x ->
+              x >= 0
+                  && fit.covariance().getEntry(x, x)
+                      > MAX_UNNOTED_VARIANCE_RATIO * unbinned.getEntry(x, x))) {
+        Estimates.appendNote(
+            cell,
+            "most of some standard_errors allows for the unknown order of the exits within a bin;"
+                + " add edges where events cluster or a level's follow-up ends");
+      }
+    }
     if (cell.hasNonNull("covariance") && !protectsLevelPairs()) {
       cell.putNull("covariance");
       Estimates.appendNote(
@@ -234,6 +253,18 @@ final class PatternEstimator {
       return false;
     }
     emptyCells.addAll(members);
+    // The noise of those cells also leaves the risk sets of the earlier intervals.
+    cells =
+        Lists.partition(cells, intervalCount).stream()
+            .flatMap(pattern -> {
+              double count = countUnits(pattern.stream().filter(emptyCells::contains).toList());
+              return pattern.stream()
+                  .map(x ->
+                      emptyCells.contains(x)
+                          ? x
+                          : x.withExposure(x.exposure() - count * x.fullExposure()));
+            })
+            .toList();
     keptCells = cells.stream().filter(x -> hasKeptLevels(x, levelCounts.length)).toList();
     return true;
   }
