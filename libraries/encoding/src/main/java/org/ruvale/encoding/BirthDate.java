@@ -1,7 +1,8 @@
 package org.ruvale.encoding;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.time.YearMonth;
+import java.time.Month;
+import java.time.Year;
 import java.util.List;
 
 /** The parts of a birth date, each 0 when unknown. They need not form a calendar date. */
@@ -29,11 +30,11 @@ record BirthDate(int year, int month, int day) {
   static BirthDate parse(String text) {
     if (isIsoDate(text)) {
       return new BirthDate(
-          Integer.parseInt(text, 0, 4, 10),
-          Integer.parseInt(text, 5, 7, 10),
-          Integer.parseInt(text, 8, 10, 10));
+          100 * parseTwoDigits(text, 0) + parseTwoDigits(text, 2),
+          parseTwoDigits(text, 5),
+          parseTwoDigits(text, 8));
     }
-    List<String> parts = TextNormalizer.splitWords(text);
+    List<String> parts = new Words(text).toList();
     if (parts.isEmpty()) {
       return MISSING;
     }
@@ -61,6 +62,10 @@ record BirthDate(int year, int month, int day) {
           (index == 4 || index == 7) ? character == '-' : (character >= '0' && character <= '9');
     }
     return matches;
+  }
+
+  private static int parseTwoDigits(String text, int offset) {
+    return 10 * (text.charAt(offset) - '0') + (text.charAt(offset + 1) - '0');
   }
 
   /** Eight digits with the year first cannot have a century as their month. */
@@ -123,7 +128,7 @@ record BirthDate(int year, int month, int day) {
   }
 
   boolean isValid() {
-    return isComplete() && month <= 12 && YearMonth.of(year, month).isValidDay(day);
+    return isComplete() && month <= 12 && day <= Month.of(month).length(Year.isLeap(year));
   }
 
   BirthDate dropMonthDay() {

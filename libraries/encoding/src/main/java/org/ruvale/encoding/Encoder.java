@@ -4,16 +4,18 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static org.ruvale.encoding.Fingerprints.MISSING;
 import static org.ruvale.encoding.Fingerprints.hashParts;
 import static org.ruvale.encoding.Fingerprints.hashText;
+import static org.ruvale.linkage.EncodingLayout.ENTRY_BYTES;
 import static org.ruvale.linkage.EncodingLayout.ENTRY_WORDS;
 
 import com.google.crypto.tink.util.SecretBytes;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.ruvale.linkage.BlockKind;
 import org.ruvale.linkage.NameFrequency;
 import org.ruvale.linkage.SketchField;
@@ -30,24 +32,48 @@ public final class Encoder {
 
   private static final long SMALL_NETWORK_DOMAIN = hashText("small network");
 
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private final EntryWriter entryWriter;
   private final long site;
   private final EncodingSettings settings;
   private final NameCounts nameCounts;
+  private final EncodingCache cache;
   private final BlockSelector selector;
   private final long[] words;
+  private final long[] sortKeys;
   private final LongArrayList blocks = new LongArrayList();
-  private final List<BlockKind> blockKinds = new ArrayList<>();
+  private final IntArrayList blockKinds = new IntArrayList();
 
+  /** Creates an encoder that remembers only the last encoding of a frequent patient. */
   public Encoder(
       SecretBytes linkageKey, String siteName, EncodingSettings settings, NameCounts nameCounts) {
+    this(linkageKey, siteName, settings, nameCounts, new EncodingCache(1));
+  }
+
+  private Encoder(
+      SecretBytes linkageKey,
+      String siteName,
+      EncodingSettings settings,
+      NameCounts nameCounts,
+      EncodingCache cache) {
     checkArgument(!siteName.isEmpty(), "siteName is empty");
-    this.entryWriter = new EntryWriter(linkageKey);
+    this.entryWriter = new EntryWriter(linkageKey, settings.getSlotCount());
     this.site = hashText(siteName);
     this.settings = settings;
     this.nameCounts = nameCounts;
+    this.cache = cache;
     this.selector = new BlockSelector(settings, nameCounts);
     this.words = new long[settings.getSlotCount() * ENTRY_WORDS];
+    this.sortKeys = new long[settings.getSlotCount()];
+  }
+
+  /** Returns a thread-safe factory of encoders that share the encodings of frequent patients. */
+  public static Supplier<Encoder> createFactory(
+      SecretBytes linkageKey, String siteName, EncodingSettings settings, NameCounts nameCounts) {
+    var cache = new EncodingCache(EncodingCache.DEFAULT_SLOT_COUNT);
+    return () -> new Encoder(linkageKey, siteName, settings, nameCounts, cache);
   }
 
   public int getEncodingBytes() {
@@ -70,32 +96,31 @@ public final class Encoder {
    * @return the mask of the identity's {@link DataQualityFlag}s
    */
   public int encode(Identity identity, byte[] output, int offset) {
-    NormalizedIdentity normalized = selector.parseIdentity(identity);
-    // The class is that of the name as typed: a rare name beside a frequent one suggests a typo.
-    double givenFrequency =
-        PartValues.estimateFrequency(
-            Feature.NAME, normalized.given().root(), settings.nameTable(), nameCounts);
-    if (Name.getKnownSpellings().contains(normalized.given().spelling())) {
-      givenFrequency = Math.max(givenFrequency, MIN_LISTED_NAME_FREQUENCY);
+    long patientBlock = getPatientBlock(identity);
+    EncodingCache.Entry cached = cache.findEntry(patientBlock, identity);
+    if (cached != null) {
+      System.arraycopy(cached.encoding(), 0, output, offset, cached.encoding().length);
+      return cached.flags();
     }
-    writeEntries(identity, selector.correctGivenName(normalized), givenFrequency);
-    ByteBuffer buffer =
-        ByteBuffer.wrap(output, offset, getEncodingBytes()).order(ByteOrder.LITTLE_ENDIAN);
-    for (long word : words) {
-      buffer.putLong(word);
+    NormalizedIdentity normalized = selector.parseIdentity(identity);
+    writeEntries(identity, patientBlock, normalized);
+    writeSortedEntries(output, offset);
+    if (normalized.frequent()) {
+      byte[] encoding = Arrays.copyOfRange(output, offset, offset + getEncodingBytes());
+      cache.putEntry(patientBlock, identity, encoding, normalized.flags());
     }
     return normalized.flags();
   }
 
-  private void writeEntries(
-      Identity identity, NormalizedIdentity normalized, double givenFrequency) {
+  private void writeEntries(Identity identity, long patientBlock, NormalizedIdentity typed) {
+    NormalizedIdentity normalized = selector.correctGivenName(typed);
     List<IdentifierKind> kinds = settings.extraIdentifiers();
     long[] identifiers = hashExtraIdentifiers(identity.extraIdentifiers());
     PartValues values = selector.computeValues(normalized);
     LongArrayList generalBlocks = selector.selectGeneralBlocks(values);
     blocks.clear();
     blockKinds.clear();
-    addBlock(getPatientBlock(identity), BlockKind.PATIENT_ID);
+    addBlock(patientBlock, BlockKind.PATIENT_ID);
     generalBlocks.forEach((long block) -> addBlock(block, BlockKind.DEMOGRAPHIC));
     if (settings.isMidSizeNetwork()) {
       selector
@@ -122,28 +147,42 @@ public final class Encoder {
     int personalIndex = kinds.indexOf(IdentifierKind.PERSONAL);
     entryWriter.writeEntries(
         blocks, normalized, personalIndex < 0 ? MISSING : identifiers[personalIndex], words);
-    Arrays.fill(words, blocks.size() * ENTRY_WORDS, words.length, 0);
-    writeUnsaltedFields(values, givenFrequency);
-    sortEntries();
+    writeUnsaltedFields(values, typed.given());
   }
 
   /**
    * Orders each run of entries of one kind by their keyed tokens. In the order of the passes, a
    * slot would give away its bucket, and so the sex of everyone in that block.
    */
-  private void sortEntries() {
-    for (int next = 1; next < blocks.size(); next++) {
-      for (int index = next; index > 0 && isOutOfOrder(index); index--) {
-        for (int word = index * ENTRY_WORDS; word < (index + 1) * ENTRY_WORDS; word++) {
-          LongArrays.swap(words, word - ENTRY_WORDS, word);
+  private void writeSortedEntries(byte[] output, int offset) {
+    int entryCount = blocks.size();
+    // The index makes each key unique, and no difference of two keys overflows.
+    for (int index = 0; index < entryCount; index++) {
+      sortKeys[index] = (words[index * ENTRY_WORDS] >> (Byte.SIZE + 1) << Byte.SIZE) + index;
+    }
+    for (int start = 0, end; start < entryCount; start = end) {
+      end = start + 1;
+      while (end < entryCount && blockKinds.getInt(end) == blockKinds.getInt(start)) {
+        end++;
+      }
+      for (int index = start; index < end; index++) {
+        int target = offset + (start + computeRank(index, start, end)) * ENTRY_BYTES;
+        for (int word = 0; word < ENTRY_WORDS; word++) {
+          WORDS.set(output, target + word * Long.BYTES, words[index * ENTRY_WORDS + word]);
         }
       }
     }
+    Arrays.fill(output, offset + entryCount * ENTRY_BYTES, offset + getEncodingBytes(), (byte) 0);
   }
 
-  private boolean isOutOfOrder(int index) {
-    return blockKinds.get(index - 1) == blockKinds.get(index)
-        && words[(index - 1) * ENTRY_WORDS] > words[index * ENTRY_WORDS];
+  /** Counts the smaller keys, without a branch on the random tokens. */
+  private int computeRank(int index, int start, int end) {
+    long key = sortKeys[index];
+    long rank = 0;
+    for (int other = start; other < end; other++) {
+      rank += (sortKeys[other] - key) >>> (Long.SIZE - 1);
+    }
+    return (int) rank;
   }
 
   private long[] hashExtraIdentifiers(List<String> values) {
@@ -156,7 +195,7 @@ public final class Encoder {
     for (int index = 0; index < identifiers.length; index++) {
       String value = values.get(index);
       if (!isPlaceholder(value)) {
-        identifiers[index] = hashParts(-1L - index, hashText(TextNormalizer.joinWords(value)));
+        identifiers[index] = hashParts(-1L - index, new Words(value).hashAll());
       }
     }
     return identifiers;
@@ -178,17 +217,21 @@ public final class Encoder {
 
   private void addBlock(long block, BlockKind kind) {
     blocks.add(block);
-    blockKinds.add(kind);
+    blockKinds.add(kind.ordinal());
   }
 
-  private void writeUnsaltedFields(PartValues values, double givenFrequency) {
+  private void writeUnsaltedFields(PartValues values, Name typedGiven) {
+    // The class is that of the name as typed: a rare name beside a frequent one suggests a typo.
+    double givenFrequency = values.getNameFrequency(typedGiven.root());
+    if (typedGiven.hasKnownSpelling()) {
+      givenFrequency = Math.max(givenFrequency, MIN_LISTED_NAME_FREQUENCY);
+    }
     int givenClass = NameFrequency.GIVEN.getFrequencyClass(givenFrequency);
     int familyClass = NameFrequency.FAMILY.getFrequencyClass(values.getFrequency(Part.FAMILY));
-    int residentCount =
-        nameCounts.getCount(Feature.FULL_ADDRESS, values.getValue(Part.FULL_ADDRESS));
+    int residentCount = values.getCount(Part.FULL_ADDRESS);
     for (int index = 0; index < blocks.size(); index++) {
       int offset = index * ENTRY_WORDS;
-      SketchField.BLOCK_KIND.setValue(words, offset, blockKinds.get(index).ordinal());
+      SketchField.BLOCK_KIND.setValue(words, offset, blockKinds.getInt(index));
       SketchField.GIVEN_CLASS.setValue(words, offset, givenClass);
       SketchField.FAMILY_CLASS.setValue(words, offset, familyClass);
       SketchField.INSTITUTION.setValue(

@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.common.math.LongMath;
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.util.SecretBytes;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -55,17 +57,71 @@ final class EntryWriter {
     SketchField.POSTAL_CODE,
     SketchField.PERSONAL_IDENTIFIER
   };
-  private static final int INPUT_COUNT = SALT_INPUTS + HASHED_FIELDS.length;
+  private static final int MAX_INPUT_COUNT = SALT_INPUTS + HASHED_FIELDS.length;
+
+  /** The JDK's vectorized AES takes this many bytes at once, and any rest block by block. */
+  private static final int AES_STRIDE_BYTES = 512;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final Residues MODULO_3 = new Residues(3);
+  private static final Residues MODULO_13 = new Residues(13);
+  private static final Residues MODULO_31 = new Residues(31);
 
   private final Cipher cipher;
-  private final ByteBuffer input = ByteBuffer.allocate(INPUT_COUNT * AES_BLOCK_BYTES);
-  private final ByteBuffer output = ByteBuffer.allocate(INPUT_COUNT * AES_BLOCK_BYTES);
-  private final long[] values = new long[HASHED_FIELDS.length];
+
+  /** The inputs of the function for all blocks of a record, and then its outputs. */
+  private final byte[] input;
+
+  private final byte[] output;
+
+  /** For each input of a block, its second word and its field. A missing value has no input. */
+  private final long[] values = new long[MAX_INPUT_COUNT];
+
+  private final SketchField[] fields = new SketchField[MAX_INPUT_COUNT];
   private final int[] columns = new int[LetterCode.COLUMN_COUNT];
-  private long randomBits;
+  private int inputCount;
+
+  /** Tables that replace the divisions by a prime. */
+  private static final class Residues {
+    final int prime;
+    final byte[] remainders;
+    final byte[] seventhPowers;
+
+    Residues(int prime) {
+      this.prime = prime;
+      // Any two digits can be typed as a month or a day.
+      remainders = new byte[100 * prime];
+      seventhPowers = new byte[remainders.length];
+      for (int value = 0; value < remainders.length; value++) {
+        remainders[value] = (byte) (value % prime);
+        seventhPowers[value] = (byte) (LongMath.pow(value % prime, 7) % prime);
+      }
+    }
+
+    /** Returns the factor by which {@link #permuteValue} consumes its random bits. */
+    int countPermutations() {
+      return (prime - 1) * prime * (prime - 1) * prime;
+    }
+
+    /**
+     * Permutes a small value, free of collisions. One affine map would keep the ratios of
+     * differences among three people's dates, so two are applied, around a power that permutes the
+     * residues.
+     */
+    int permuteValue(boolean present, int value, long randomBits) {
+      int power = seventhPowers[applyAffineMap(value, randomBits)];
+      return present ? 1 + remainders[applyAffineMap(power, randomBits * (prime - 1) * prime)] : 0;
+    }
+
+    private int applyAffineMap(int value, long randomBits) {
+      return (1 + drawBelow(randomBits, prime - 1)) * value
+          + drawBelow(randomBits * (prime - 1), prime);
+    }
+  }
 
   @SuppressWarnings("InsecureCryptoUsage") // ECB evaluates the function; it encrypts no message.
-  EntryWriter(SecretBytes linkageKey) {
+  EntryWriter(SecretBytes linkageKey, int maxBlockCount) {
     checkArgument(
         linkageKey.size() == KEY_BYTES,
         "linkageKey has %s bytes, expected %s",
@@ -82,75 +138,97 @@ final class EntryWriter {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-256 is not available", e);
     }
-    for (int index = 0; index < SALT_INPUTS; index++) {
-      input.putLong(index * AES_BLOCK_BYTES + Long.BYTES, index);
-    }
+    input = new byte[maxBlockCount * MAX_INPUT_COUNT * AES_BLOCK_BYTES + AES_STRIDE_BYTES];
+    output = new byte[input.length];
+    Arrays.setAll(values, index -> index);
   }
 
   /** Overwrites one entry of {@code words} for each block, leaving its unsalted fields 0. */
   void writeEntries(
       LongList blocks, NormalizedIdentity identity, long personalIdentifier, long[] words) {
-    for (int index = 0; index < HASHED_FIELDS.length; index++) {
-      values[index] = getFieldValue(HASHED_FIELDS[index], identity, personalIdentifier);
-      input.putLong(
-          (SALT_INPUTS + index) * AES_BLOCK_BYTES + Long.BYTES,
-          values[index] + ((long) getDomain(HASHED_FIELDS[index], identity).ordinal() << 56));
-    }
-    for (int index = 0; index < blocks.size(); index++) {
-      evaluateFunction(blocks.getLong(index));
-      writeEntry(identity, words, index * EncodingLayout.ENTRY_WORDS);
-    }
-  }
-
-  private void writeEntry(NormalizedIdentity identity, long[] words, int offset) {
-    Arrays.fill(words, offset, offset + EncodingLayout.ENTRY_WORDS, 0);
-    long token = Math.max(1, EncodingLayout.getToken(output.getLong(0)));
-    words[offset] = token << (Long.SIZE - EncodingLayout.TOKEN_BITS);
-    for (int index = 0; index < HASHED_FIELDS.length; index++) {
-      if (values[index] != Fingerprints.MISSING) {
-        SketchField field = HASHED_FIELDS[index];
-        randomBits = output.getLong((SALT_INPUTS + index) * AES_BLOCK_BYTES);
-        field.setValue(words, offset, 1 + drawBelow((1 << field.getWidth()) - 1));
+    inputCount = SALT_INPUTS;
+    for (SketchField field : HASHED_FIELDS) {
+      long value = getFieldValue(field, identity, personalIdentifier);
+      if (value != Fingerprints.MISSING) {
+        fields[inputCount] = field;
+        values[inputCount++] = value + ((long) getDomain(field, identity).ordinal() << 56);
       }
     }
-    writeLetters(identity, words, offset);
-    writeFlags(identity, words, offset);
-    BirthDate date = identity.birthDate();
-    boolean hasYear = date.year() != 0;
-    randomBits = output.getLong(PERMUTATION_BITS_OFFSET);
-    SketchField.BIRTH_DECADE.setValue(
-        words, offset, permuteValue(hasYear, date.getShortYear() / 10, 13));
-    SketchField.BIRTH_YEAR_DIGIT.setValue(
-        words, offset, permuteValue(hasYear, date.year() % 10, 13));
-    SketchField.BIRTH_MONTH.setValue(
-        words, offset, permuteValue(date.month() != 0, date.month(), 13));
-    randomBits = output.getLong(PERMUTATION_BITS_OFFSET + Long.BYTES);
-    SketchField.BIRTH_DAY.setValue(words, offset, permuteValue(date.day() != 0, date.day(), 31));
-    SketchField.SEX.setValue(words, offset, permuteValue(identity.sex() != 0, identity.sex(), 3));
+    evaluateFunction(blocks);
+    Arrays.fill(words, 0, blocks.size() * EncodingLayout.ENTRY_WORDS, 0);
+    for (int index = 0; index < blocks.size(); index++) {
+      int start = index * inputCount * AES_BLOCK_BYTES;
+      int offset = index * EncodingLayout.ENTRY_WORDS;
+      writeHashes(start, words, offset);
+      writeLetters(identity, start, words, offset);
+      writeFlags(identity, readWord(start + FLAG_BITS_OFFSET), words, offset);
+      writeDateAndSex(identity, start, words, offset);
+    }
   }
 
-  private void evaluateFunction(long block) {
-    for (int index = 0; index < INPUT_COUNT; index++) {
-      input.putLong(index * AES_BLOCK_BYTES, block);
+  private void evaluateFunction(LongList blocks) {
+    int size = 0;
+    for (int blockIndex = 0; blockIndex < blocks.size(); blockIndex++) {
+      long block = blocks.getLong(blockIndex);
+      for (int index = 0; index < inputCount; index++, size += AES_BLOCK_BYTES) {
+        WORDS.set(input, size, block);
+        WORDS.set(input, size + Long.BYTES, values[index]);
+      }
     }
     try {
-      cipher.update(input.array(), 0, input.capacity(), output.array(), 0);
+      cipher.update(input, 0, Math.ceilDiv(size, AES_STRIDE_BYTES) * AES_STRIDE_BYTES, output, 0);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES output does not fit its buffer", e);
     }
   }
 
+  private long readWord(int outputOffset) {
+    return (long) WORDS.get(output, outputOffset);
+  }
+
+  /** Writes the token and the hashed fields from the outputs at {@code output[start]}. */
+  private void writeHashes(int start, long[] words, int offset) {
+    long token = Math.max(1, EncodingLayout.getToken(readWord(start)));
+    words[offset] = token << (Long.SIZE - EncodingLayout.TOKEN_BITS);
+    for (int index = SALT_INPUTS; index < inputCount; index++) {
+      SketchField field = fields[index];
+      long randomBits = readWord(start + index * AES_BLOCK_BYTES);
+      field.setValue(words, offset, 1 + drawBelow(randomBits, (1 << field.getWidth()) - 1));
+    }
+  }
+
+  private void writeDateAndSex(NormalizedIdentity identity, int start, long[] words, int offset) {
+    BirthDate date = identity.birthDate();
+    boolean hasYear = date.year() != 0;
+    long randomBits = readWord(start + PERMUTATION_BITS_OFFSET);
+    SketchField.BIRTH_DECADE.setValue(
+        words, offset, MODULO_13.permuteValue(hasYear, date.getShortYear() / 10, randomBits));
+    randomBits *= MODULO_13.countPermutations();
+    SketchField.BIRTH_YEAR_DIGIT.setValue(
+        words, offset, MODULO_13.permuteValue(hasYear, date.year() % 10, randomBits));
+    randomBits *= MODULO_13.countPermutations();
+    SketchField.BIRTH_MONTH.setValue(
+        words, offset, MODULO_13.permuteValue(date.month() != 0, date.month(), randomBits));
+    randomBits = readWord(start + PERMUTATION_BITS_OFFSET + Long.BYTES);
+    SketchField.BIRTH_DAY.setValue(
+        words, offset, MODULO_31.permuteValue(date.day() != 0, date.day(), randomBits));
+    randomBits *= MODULO_31.countPermutations();
+    SketchField.SEX.setValue(
+        words, offset, MODULO_3.permuteValue(identity.sex() != 0, identity.sex(), randomBits));
+  }
+
   /** Masks the flags, so that a linker sees only whether two records of a block differ in them. */
-  private void writeFlags(NormalizedIdentity identity, long[] words, int offset) {
-    randomBits = output.getLong(FLAG_BITS_OFFSET);
+  private static void writeFlags(
+      NormalizedIdentity identity, long randomBits, long[] words, int offset) {
     SketchField.GIVEN_COMPOUND.setValue(
-        words, offset, drawBelow(2) ^ (identity.given().isCompound() ? 1 : 0));
+        words, offset, drawBelow(randomBits, 2) ^ (identity.given().isCompound() ? 1 : 0));
     SketchField.FAMILY_COMPOUND.setValue(
-        words, offset, drawBelow(2) ^ (identity.family().isCompound() ? 1 : 0));
+        words, offset, drawBelow(randomBits * 2, 2) ^ (identity.family().isCompound() ? 1 : 0));
     int width = SketchField.ORDINAL.getWidth();
-    int ordinalBit = 1 << ((identity.getOrdinal() + drawBelow(width)) % width);
+    int ordinal = identity.getOrdinal();
+    int ordinalBit = ordinal == 0 ? 0 : 1 << ((ordinal + drawBelow(randomBits * 4, width)) % width);
     SketchField.ORDINAL.setValue(
-        words, offset, drawBelow(1 << width) ^ (identity.getOrdinal() == 0 ? 0 : ordinalBit));
+        words, offset, drawBelow(randomBits * 4 * width, 1 << width) ^ ordinalBit);
   }
 
   /** Returns the field whose hash function a field uses: equal words in both get equal values. */
@@ -185,49 +263,41 @@ final class EntryWriter {
     };
   }
 
-  /** Encodes both letter sets with columns and masks that depend on the block. */
-  private void writeLetters(NormalizedIdentity identity, long[] words, int offset) {
+  /**
+   * Encodes both letter sets with masks that depend on the block, and with columns that a partial
+   * Fisher-Yates shuffle assigns.
+   */
+  private void writeLetters(NormalizedIdentity identity, int start, long[] words, int offset) {
     System.arraycopy(ALL_COLUMNS, 0, columns, 0, columns.length);
-    int usedLetters = identity.given().letters() | identity.family().letters();
-    for (int letter = 0; usedLetters >>> letter != 0; letter++) {
+    int givenLetters = identity.given().letters();
+    int familyLetters = identity.family().letters();
+    long masks = readWord(start + MASKS_OFFSET);
+    int givenSketch = (int) (masks >>> Integer.SIZE);
+    int familySketch = (int) masks;
+    long randomBits = 0;
+    for (int letter = 0; (givenLetters | familyLetters) >>> letter != 0; letter++) {
       if (letter % DRAWS_PER_WORD == 0) {
-        randomBits = output.getLong(COLUMN_BITS_OFFSET + letter / DRAWS_PER_WORD * Long.BYTES);
+        randomBits = readWord(start + COLUMN_BITS_OFFSET + letter / DRAWS_PER_WORD * Long.BYTES);
       }
-      IntArrays.swap(columns, letter, letter + drawBelow(columns.length - letter));
+      int remainingCount = LetterCode.COLUMN_COUNT - letter;
+      int index = letter + drawBelow(randomBits, remainingCount);
+      randomBits *= remainingCount;
+      int column = columns[index];
+      columns[index] = columns[letter];
+      givenSketch ^= column & -(givenLetters >>> letter & 1);
+      familySketch ^= column & -(familyLetters >>> letter & 1);
     }
     SketchField.GIVEN_LETTERS.setValue(
-        words, offset, maskLetters(identity.given(), output.getInt(MASKS_OFFSET)));
+        words, offset, identity.given().isMissing() ? 0 : givenSketch);
     SketchField.FAMILY_LETTERS.setValue(
-        words, offset, maskLetters(identity.family(), output.getInt(MASKS_OFFSET + Integer.BYTES)));
-  }
-
-  private int maskLetters(Name name, int mask) {
-    if (name.isMissing()) {
-      return 0;
-    }
-    int masked = mask;
-    for (int remaining = name.letters(); remaining != 0; remaining &= remaining - 1) {
-      masked ^= columns[Integer.numberOfTrailingZeros(remaining)];
-    }
-    return masked;
+        words, offset, identity.family().isMissing() ? 0 : familySketch);
   }
 
   /**
-   * Permutes a small value, free of collisions. One affine map would keep the ratios of differences
-   * among three people's dates, so two are applied, around a power that permutes the residues.
+   * Returns the first mixed-radix digit of {@code randomBits}. Their product with {@code bound} has
+   * the remaining digits.
    */
-  private int permuteValue(boolean present, int value, int prime) {
-    int inner = ((1 + drawBelow(prime - 1)) * value + drawBelow(prime)) % prime;
-    int cube = inner * inner * inner;
-    int seventhPower = cube * cube % prime * inner;
-    int permuted = ((1 + drawBelow(prime - 1)) * seventhPower + drawBelow(prime)) % prime;
-    return present ? 1 + permuted : 0;
-  }
-
-  /** Takes the next mixed-radix digit of {@link #randomBits}. */
-  private int drawBelow(int bound) {
-    int digit = (int) Math.unsignedMultiplyHigh(randomBits, bound);
-    randomBits *= bound;
-    return digit;
+  private static int drawBelow(long randomBits, int bound) {
+    return (int) Math.unsignedMultiplyHigh(randomBits, bound);
   }
 }

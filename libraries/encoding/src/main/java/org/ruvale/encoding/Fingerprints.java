@@ -20,26 +20,28 @@ final class Fingerprints {
   private Fingerprints() {}
 
   static long hashText(String text) {
-    return text.isEmpty() ? MISSING : hashBytes(text.getBytes(UTF_8));
+    byte[] bytes = text.getBytes(UTF_8);
+    return hashBytes(bytes, 0, bytes.length);
   }
 
-  /** Returns the fingerprint of a sequence, which is missing if any of its parts is. */
-  static long hashParts(long... parts) {
-    byte[] bytes = new byte[parts.length * Long.BYTES];
-    for (int index = 0; index < parts.length; index++) {
-      if (parts[index] == MISSING) {
-        return MISSING;
-      }
-      WORDS.set(bytes, index * Long.BYTES, parts[index]);
+  /** Returns the fingerprint of a pair, which is missing if either part is. */
+  static long hashParts(long first, long second) {
+    if (first == MISSING || second == MISSING) {
+      return MISSING;
     }
-    return hashBytes(bytes);
+    byte[] bytes = new byte[2 * Long.BYTES];
+    WORDS.set(bytes, 0, first);
+    WORDS.set(bytes, Long.BYTES, second);
+    return hashBytes(bytes, 0, bytes.length);
   }
 
   static long selectPresent(long preferred, long fallback) {
     return preferred == MISSING ? fallback : preferred;
   }
 
-  private static long hashBytes(byte[] bytes) {
-    return Hashing.farmHashFingerprint64().hashBytes(bytes).asLong() | 1;
+  static long hashBytes(byte[] bytes, int start, int end) {
+    return start == end
+        ? MISSING
+        : Hashing.farmHashFingerprint64().hashBytes(bytes, start, end - start).asLong() | 1;
   }
 }

@@ -69,7 +69,7 @@ public record IdentitySummary(long nameAndDate, long details, int flags) {
             | (long) date.year() << (2 * DAY_BITS)
             | date.month() << DAY_BITS
             | date.day(),
-        patient | (normalized.address().getLocation() & ADDRESS_MASK) | normalized.sex(),
+        patient | (normalized.address().location() & ADDRESS_MASK) | normalized.sex(),
         normalized.flags());
   }
 

@@ -1,12 +1,14 @@
 package org.ruvale.encoding;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.ruvale.encoding.Fingerprints.hashBytes;
 import static org.ruvale.encoding.Fingerprints.hashText;
 
-import com.google.common.collect.ImmutableMap;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +48,10 @@ record Name(
   static final Name MISSING = createMissing(0, NameWords.Kind.NAME);
   static final Name PLACEHOLDER = createMissing(0, NameWords.Kind.PLACEHOLDER);
 
-  private static final Map<String, String> ROOTS = loadRoots();
+  /** By the fingerprint of a folded spelling. */
+  private static final Long2ObjectMap<byte[]> ROOTS = loadRoots();
+
+  private static final byte[] NO_LETTERS = {};
   private static final int AFFIX_LETTERS = 4;
 
   // The bit of each letter from a to z, at its first and at any later occurrence. Frequent letters
@@ -55,16 +60,22 @@ record Name(
   private static final String REPEATED_BITS = "cj-fpbjbvbgugjku-bpkgjbj--";
 
   /**
-   * Recent results, indexed by the hash of their text. Names are so skewed that most are found.
-   * Threads may race on a slot, which is safe because its entries are immutable.
+   * Recent results, indexed by the hash of their text. Plain words are not cached, since parsing
+   * them costs less than the lookup's cache misses. Threads may race on a slot, which is safe
+   * because its entries are immutable.
    */
-  private static final @Nullable Parsed[] CACHE = new Parsed[1 << 16];
+  private static final @Nullable Parsed[] CACHE = new Parsed[1 << 14];
 
   private static final int MAX_CACHED_CHARACTERS = 40;
 
   private record Parsed(String text, Name name) {}
 
   static Name parse(String text) {
+    NameWords words = NameWords.parsePlainWords(text);
+    return words != null ? fromWords(words) : parseWithCache(text);
+  }
+
+  private static Name parseWithCache(String text) {
     if (text.length() > MAX_CACHED_CHARACTERS) {
       return fromWords(NameWords.parse(text));
     }
@@ -88,26 +99,34 @@ record Name(
       return createMissing(parsed.ordinal(), parsed.kind());
     }
     boolean compound = words.size() > 1;
-    String first = words.getFirst();
-    String root = ROOTS.getOrDefault(first, first);
-    String last = compound ? words.getLast() : root;
+    byte[] first = words.getFirst().getBytes(ISO_8859_1);
+    long firstWord = hashBytes(first, 0, first.length);
+    byte[] root = findRoot(firstWord, first);
+    byte[] last = compound ? words.getLast().getBytes(ISO_8859_1) : root;
     String bareSecond = parsed.bareSecondWord();
+    byte[] secondRoot =
+        compound ? findRoot(hashText(bareSecond), bareSecond.getBytes(ISO_8859_1)) : NO_LETTERS;
     return new Name(
-        first,
+        words.getFirst(),
         bareSecond,
-        hashText(first),
-        hashText(root),
-        hashText(compound ? words.get(1) : ""),
-        hashText(compound ? ROOTS.getOrDefault(bareSecond, bareSecond) : ""),
-        hashText(first.substring(0, Math.min(3, first.length()))),
+        firstWord,
+        hashBytes(root, 0, root.length),
+        compound ? hashText(words.get(1)) : Fingerprints.MISSING,
+        hashBytes(secondRoot, 0, secondRoot.length),
+        hashBytes(first, 0, Math.min(3, first.length)),
         SoundCodes.computeCode(root),
-        hashText(root.substring(0, 1)),
-        hashText(last.substring(last.length() - 2)),
-        hashText(root.substring(0, Math.min(AFFIX_LETTERS, root.length()))),
-        hashText(last.substring(Math.max(0, last.length() - AFFIX_LETTERS))),
-        foldLetters(TextNormalizer.concatenateWords(words)),
+        hashBytes(root, 0, 1),
+        hashBytes(last, last.length - 2, last.length),
+        hashBytes(root, 0, Math.min(AFFIX_LETTERS, root.length)),
+        hashBytes(last, Math.max(0, last.length - AFFIX_LETTERS), last.length),
+        foldLetters(compound ? String.join("", words).getBytes(ISO_8859_1) : first),
         parsed.ordinal(),
         parsed.kind());
+  }
+
+  private static byte[] findRoot(long fingerprint, byte[] word) {
+    byte[] root = ROOTS.get(fingerprint);
+    return root == null ? word : root;
   }
 
   static Name createMissing(int ordinal, NameWords.Kind kind) {
@@ -116,7 +135,12 @@ record Name(
 
   /** Returns the folded spellings of the built-in formal names and nicknames. */
   static Set<String> getKnownSpellings() {
-    return ROOTS.keySet();
+    return readNicknameGroups().stream().flatMap(List::stream).collect(toImmutableSet());
+  }
+
+  /** Returns whether the first word is one of {@link #getKnownSpellings}. */
+  boolean hasKnownSpelling() {
+    return ROOTS.containsKey(firstWord);
   }
 
   /** Returns this name as it was typed, but with the roots and blocking features of other words. */
@@ -148,6 +172,11 @@ record Name(
     return firstWord == Fingerprints.MISSING;
   }
 
+  /** Returns whether the text had no word, birth order or placeholder. */
+  boolean isEmpty() {
+    return isMissing() && ordinal == 0 && kind == NameWords.Kind.NAME;
+  }
+
   boolean isPlaceholder() {
     return kind == NameWords.Kind.PLACEHOLDER;
   }
@@ -156,11 +185,11 @@ record Name(
     return secondWord != Fingerprints.MISSING;
   }
 
-  private static int foldLetters(String letters) {
+  private static int foldLetters(byte[] letters) {
     int seen = 0;
     int bits = 0;
-    for (int index = 0; index < letters.length(); index++) {
-      int letter = letters.charAt(index) - 'a';
+    for (byte character : letters) {
+      int letter = character - 'a';
       String table = (seen & 1 << letter) == 0 ? FIRST_BITS : REPEATED_BITS;
       bits ^= 1 << (table.charAt(letter) - 'a');
       seen |= 1 << letter;
@@ -168,13 +197,19 @@ record Name(
     return bits;
   }
 
-  private static Map<String, String> loadRoots() {
-    var roots = new HashMap<String, String>();
-    for (List<String> group : WordLists.readLines("nicknames.txt")) {
-      for (String name : group) {
-        roots.putIfAbsent(NameWords.foldSpelling(name), NameWords.foldSpelling(group.getFirst()));
-      }
+  private static Long2ObjectMap<byte[]> loadRoots() {
+    Long2ObjectMap<byte[]> roots = new Long2ObjectOpenHashMap<>();
+    for (List<String> group : readNicknameGroups()) {
+      byte[] root = group.getFirst().getBytes(ISO_8859_1);
+      group.forEach(spelling -> roots.putIfAbsent(hashText(spelling), root));
     }
-    return ImmutableMap.copyOf(roots);
+    return roots;
+  }
+
+  /** Returns the folded spellings of each formal name and then its nicknames. */
+  private static List<List<String>> readNicknameGroups() {
+    return WordLists.readLines("nicknames.txt").stream()
+        .map(group -> group.stream().map(NameWords::foldSpelling).toList())
+        .toList();
   }
 }

@@ -1,9 +1,11 @@
 package org.ruvale.encoding;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 
 /**
  * How many people at one site have each name, birth date and locality, in a sample of its rows. A
@@ -22,6 +24,7 @@ public final class NameCounts {
 
   private static final long MAX_SAMPLED_ROWS = 500_000;
   private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int FILTER_BITS_PER_TRAIT = 8;
 
   /** Keeps two equal values in a very small sample from counting as a frequent value. */
   private static final int PRIOR_PEOPLE = 500;
@@ -29,22 +32,27 @@ public final class NameCounts {
   /** A person with a mistyped record is in the sample twice. */
   private static final int OWN_COUNT = 2;
 
-  private final Long2IntOpenHashMap counts;
+  private final LongTable counts;
   private final int personCount;
   private final long horizon;
 
   /** The keys of the {@link SiteTrait}s. */
   private final LongSet traits;
 
+  /** A bit for each of {@link #traits}. Most lookups end here, within the core's cache. */
+  private final BitSet traitFilter = new BitSet();
+
+  private final int filterMask;
+
   private final boolean hasSharedIdentities;
   private final NameCounts withoutSharedIdentities;
 
   private NameCounts(Long2IntOpenHashMap counts, int personCount, long horizon, LongSet traits) {
-    this(counts, personCount, horizon, traits, true);
+    this(new LongTable(counts.keySet(), counts::get), personCount, horizon, traits, true);
   }
 
   private NameCounts(
-      Long2IntOpenHashMap counts,
+      LongTable counts,
       int personCount,
       long horizon,
       LongSet traits,
@@ -56,6 +64,8 @@ public final class NameCounts {
     this.horizon = horizon;
     this.counts = counts;
     this.personCount = personCount;
+    filterMask = HashCommon.nextPowerOfTwo(1 + FILTER_BITS_PER_TRAIT * traits.size()) - 1;
+    traits.forEach((long key) -> traitFilter.set((int) key & filterMask));
   }
 
   /** Rounds a site's row count after a batch down to its three most significant bits. */
@@ -81,13 +91,14 @@ public final class NameCounts {
 
   /** Returns the counts in a form that is as sensitive as the names themselves. */
   public byte[] toBytes() {
+    long[] keys = counts.listKeys();
     ByteBuffer buffer =
-        ByteBuffer.allocate((2 + traits.size()) * Long.BYTES + counts.size() * ENTRY_BYTES);
+        ByteBuffer.allocate((2 + traits.size()) * Long.BYTES + keys.length * ENTRY_BYTES);
     buffer.putInt(personCount).putLong(horizon).putInt(traits.size());
     traits.longStream().forEach(buffer::putLong);
-    counts
-        .long2IntEntrySet()
-        .fastForEach(entry -> buffer.putLong(entry.getLongKey()).putInt(entry.getIntValue()));
+    for (long key : keys) {
+      buffer.putLong(key).putInt((int) counts.getValue(key));
+    }
     return buffer.array();
   }
 
@@ -95,9 +106,9 @@ public final class NameCounts {
     return new Builder(horizon);
   }
 
-  /** Returns the fraction of people with a value, not counting the record's own person. */
-  double getFrequency(Feature feature, long value) {
-    int otherCount = Math.max(0, getCount(feature, value) - OWN_COUNT);
+  /** Returns the fraction of people for a value's count, without the record's own person. */
+  double toFrequency(int count) {
+    int otherCount = Math.max(0, count - OWN_COUNT);
     return (double) otherCount / (personCount + PRIOR_PEOPLE);
   }
 
@@ -107,8 +118,10 @@ public final class NameCounts {
   }
 
   boolean hasTrait(SiteTrait trait, long value) {
+    long key = trait.toKey(value);
     return (hasSharedIdentities || trait != SiteTrait.SHARED_IDENTITY)
-        && traits.contains(trait.toKey(value));
+        && traitFilter.get((int) key & filterMask)
+        && traits.contains(key);
   }
 
   /**
@@ -121,7 +134,12 @@ public final class NameCounts {
 
   /** Returns the sampled people with a value, or 0 if there is only one. */
   int getCount(Feature feature, long value) {
-    return counts.get(feature.toKey(value));
+    return (int) counts.getValue(feature.toKey(value));
+  }
+
+  /** Returns the {@link #getCount} of each {@link Feature#toKey key}. */
+  long[] getCounts(long[] keys) {
+    return counts.getValues(keys);
   }
 
   /** Collects the sample. */

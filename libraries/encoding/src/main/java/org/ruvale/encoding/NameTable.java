@@ -23,7 +23,9 @@ public final class NameTable {
       Pattern.compile("(\\d{1,15}(\\.\\d*)?|\\.\\d+)([eE]-?\\d{1,2})?");
   private static final Supplier<NameTable> BUILT_IN = Suppliers.memoize(NameTable::loadBuiltIn);
 
-  private final Long2DoubleOpenHashMap frequencies = new Long2DoubleOpenHashMap();
+  /** The bits of each frequency, by {@link Feature#toKey key}. */
+  private final LongTable frequencyBits;
+
   private final SpellingCorrector corrector;
   private final HashCode digest;
 
@@ -32,6 +34,7 @@ public final class NameTable {
   private NameTable(List<Row> rows) {
     double givenTotal = sumFrequencies(rows, true);
     double familyTotal = sumFrequencies(rows, false);
+    var frequencies = new Long2DoubleOpenHashMap();
     var spellings = new HashMap<String, Double>();
     Hasher hasher = Hashing.sha256().newHasher();
     for (Row row : rows) {
@@ -50,6 +53,9 @@ public final class NameTable {
         spellings.merge(name.spelling(), row.given() ? frequency : 0, Double::sum);
       }
     }
+    frequencyBits =
+        new LongTable(
+            frequencies.keySet(), key -> Double.doubleToRawLongBits(frequencies.get(key)));
     corrector = new SpellingCorrector(spellings);
     digest = hasher.hash();
   }
@@ -79,8 +85,13 @@ public final class NameTable {
     return new NameTable(rows);
   }
 
-  double getFrequency(Feature feature, long value) {
-    return feature.isLocal() ? 0 : frequencies.get(feature.toKey(value));
+  double getFrequency(long key) {
+    return Double.longBitsToDouble(frequencyBits.getValue(key));
+  }
+
+  /** Returns the raw bits of the {@link #getFrequency} of each {@link Feature#toKey key}. */
+  long[] getFrequencyBits(long[] keys) {
+    return frequencyBits.getValues(keys);
   }
 
   /** Returns a digest of the parsed rows, which line endings and quoting do not change. */

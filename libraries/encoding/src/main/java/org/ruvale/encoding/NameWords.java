@@ -1,12 +1,18 @@
 package org.ruvale.encoding;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The words of a name field, without titles, initials and registration conventions.
@@ -68,16 +74,83 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
   private static final Set<String> PARTICLES =
       WordLists.splitToSet(
           "van von der den de del della di da dos du la las los le el al bin mc mac st o");
+
+  /** Two letters can fold into one, which counts as an initial. */
+  private static final int MIN_PLAIN_LETTERS = 3;
+
+  private static final int MAX_PLAIN_LETTERS = 40;
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final String DIGIT_LETTERS = "olseasbtbg";
   private static final String FOLDED_LETTERS = "abkdefghijklmnopkrstuvwxis";
 
+  /** The words for which {@link #parse} has a rule. */
+  private static final LongSet RESERVED_WORDS =
+      LongOpenHashSet.toSet(
+          Stream.of(
+                  PLACEHOLDER_WORDS,
+                  TEMPORARY_WORDS,
+                  NEWBORN_CODES,
+                  AMBIGUOUS_WORDS,
+                  TITLES,
+                  HONORIFICS,
+                  PARTICLES,
+                  GENERATIONS.keySet())
+              .flatMap(Set::stream)
+              .mapToLong(word -> new Words(word).hashAll()));
+
+  /**
+   * Returns what {@link #parse} would, if the text is one or two words to which none of its rules
+   * applies, as in "Ann", "ANN" or "Smith-Jones". Returns null for any other text.
+   */
+  static @Nullable NameWords parsePlainWords(String text) {
+    int end = 0;
+    while (end < text.length() && text.charAt(end) != ' ' && text.charAt(end) != '-') {
+      end++;
+    }
+    String first = foldPlainWord(text, 0, end);
+    if (first == null) {
+      return null;
+    }
+    if (end == text.length()) {
+      return new NameWords(List.of(first), "", 0, Kind.NAME);
+    }
+    String second = foldPlainWord(text, end + 1, text.length());
+    return second == null || RESERVED_WORDS.contains(new Words(text).hashAll())
+        ? null
+        : new NameWords(List.of(first, second), second, 0, Kind.NAME);
+  }
+
+  private static @Nullable String foldPlainWord(String text, int start, int end) {
+    int length = end - start;
+    if (length < MIN_PLAIN_LETTERS || length > MAX_PLAIN_LETTERS) {
+      return null;
+    }
+    byte[] letters = new byte[length];
+    boolean hasCapitals =
+        Ascii.isUpperCase(text.charAt(start)) && Ascii.isUpperCase(text.charAt(start + 1));
+    for (int index = 0; index < length; index++) {
+      char character = text.charAt(start + index);
+      char letter = hasCapitals || index == 0 ? Ascii.toLowerCase(character) : character;
+      if (!Ascii.isLowerCase(letter) || (hasCapitals && letter == character)) {
+        return null;
+      }
+      letters[index] = (byte) letter;
+    }
+    // The endings are those of "sboy" and "sgirl".
+    boolean mayBeReserved =
+        RESERVED_WORDS.contains(Fingerprints.hashBytes(letters, 0, length))
+            || (letters[0] == 'z' && letters[1] == 'z')
+            || (letters[length - 2] == 'o' && letters[length - 1] == 'y')
+            || (letters[length - 2] == 'r' && letters[length - 1] == 'l');
+    return mayBeReserved ? null : foldLetters(letters);
+  }
+
   static NameWords parse(String text) {
-    List<String> rawWords = TextNormalizer.splitWords(text);
+    List<String> rawWords = new Words(text).toList();
     if (AMBIGUOUS_WORDS.contains(text.strip())) {
       return groupWords(rawWords, Kind.AMBIGUOUS);
     }
-    String joined = TextNormalizer.concatenateWords(rawWords);
+    String joined = String.join("", rawWords);
     List<String> pieces = mayBeTemporary(text, joined) ? splitPieces(text) : rawWords;
     if (hasTemporaryWord(pieces) || isNewbornCode(pieces)) {
       return new NameWords(List.of(), "", findBirthOrder(pieces), Kind.PLACEHOLDER);
@@ -94,8 +167,7 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
     if (!hasRemark) {
       return name;
     }
-    NameWords bare =
-        groupWords(TextNormalizer.splitWords(REMARK.matcher(text).replaceAll("")), Kind.NAME);
+    NameWords bare = groupWords(new Words(REMARK.matcher(text).replaceAll("")).toList(), Kind.NAME);
     return new NameWords(bare.words, bare.bareSecondWord, name.ordinal, Kind.NAME);
   }
 
@@ -128,7 +200,7 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
   }
 
   private static List<String> splitPieces(String text) {
-    return TextNormalizer.splitWords(WORD_BOUNDARY.matcher(text).replaceAll(" "));
+    return new Words(WORD_BOUNDARY.matcher(text).replaceAll(" ")).toList();
   }
 
   /** Accepts "BG", "BB" and "NB" as the first word, and "RN" (recién nacido). */
@@ -138,7 +210,7 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
 
   /** Returns the birth order after a newborn's family name, as in "Smith B", or 0. */
   static int findTrailingBirthOrder(String text) {
-    List<String> words = TextNormalizer.splitWords(text);
+    List<String> words = new Words(text).toList();
     return words.size() < 2 ? 0 : BIRTH_ORDERS.getOrDefault(words.getLast(), 0);
   }
 
@@ -187,23 +259,37 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
 
   /** Unifies spellings of one sound, and reads digits as the letters that scanners confuse. */
   static String foldSpelling(String word) {
-    if (DIGITS.matchesAllOf(word)) {
-      return "";
-    }
-    String replaced =
-        word.replace("ph", "f").replace("rn", "m").replace("vv", "w").replace("ou", "u");
-    char[] folded = new char[replaced.length()];
+    return DIGITS.matchesAllOf(word) ? "" : foldLetters(word.getBytes(ISO_8859_1));
+  }
+
+  /** Overwrites {@code word}. */
+  private static String foldLetters(byte[] word) {
     int length = 0;
-    for (int index = 0; index < replaced.length(); index++) {
-      char character = replaced.charAt(index);
+    for (int index = 0; index < word.length; index++) {
+      int character = word[index];
+      char digraph = index + 1 < word.length ? foldDigraph(character, word[index + 1]) : 0;
       char letter =
-          character <= '9'
-              ? DIGIT_LETTERS.charAt(character - '0')
-              : FOLDED_LETTERS.charAt(character - 'a');
-      if (length < 2 || folded[length - 1] != letter) {
-        folded[length++] = letter;
+          digraph != 0
+              ? digraph
+              : character <= '9'
+                  ? DIGIT_LETTERS.charAt(character - '0')
+                  : FOLDED_LETTERS.charAt(character - 'a');
+      index += digraph != 0 ? 1 : 0;
+      if (length < 2 || word[length - 1] != letter) {
+        word[length++] = (byte) letter;
       }
     }
-    return new String(folded, 0, length);
+    return new String(word, 0, length, ISO_8859_1);
+  }
+
+  /** Returns the letter for which two letters stand, or 0. */
+  private static char foldDigraph(int first, int second) {
+    return switch (first << Byte.SIZE | second) {
+      case 'p' << Byte.SIZE | 'h' -> 'f';
+      case 'r' << Byte.SIZE | 'n' -> 'm';
+      case 'v' << Byte.SIZE | 'v' -> 'w';
+      case 'o' << Byte.SIZE | 'u' -> 'u';
+      default -> 0;
+    };
   }
 }

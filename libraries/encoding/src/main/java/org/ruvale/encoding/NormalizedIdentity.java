@@ -2,8 +2,10 @@ package org.ruvale.encoding;
 
 import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 
-import com.google.common.base.CharMatcher;
-import java.util.Set;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.stream.Stream;
 
 /**
  * The demographic fields of an identity after normalization and the stop lists.
@@ -22,18 +24,25 @@ record NormalizedIdentity(
     Address address,
     boolean frequent,
     int flags) {
-  private static final Set<Long> PLACEHOLDER_FULL_NAMES =
-      Set.of(
+  private static final LongSet PLACEHOLDER_FULL_NAMES =
+      LongSet.of(
           hashFullName(Name.parse("John"), Name.parse("Doe")),
           hashFullName(Name.parse("Jane"), Name.parse("Doe")),
           hashFullName(Name.parse("Mickey"), Name.parse("Mouse")),
           hashFullName(Name.parse("Donald"), Name.parse("Duck")),
           hashFullName(Name.parse("Max"), Name.parse("Mustermann")),
           hashFullName(Name.parse("Erika"), Name.parse("Mustermann")));
-  private static final Set<String> PLACEHOLDER_IDENTIFIERS =
-      WordLists.splitToSet(
+  private static final LongSet PLACEHOLDER_IDENTIFIERS =
+      WordLists.splitToFingerprints(
           "unknown unk none null na nan nat nil undefined missing notavailable notapplicable"
               + " notknown nodata pending tbd refused declined test 123456789 1234567890");
+
+  private static final Long2IntMap SEXES =
+      new Long2IntOpenHashMap(
+          Stream.of("f", "female", "m", "male", "other")
+              .mapToLong(Fingerprints::hashText)
+              .toArray(),
+          new int[] {1, 1, 2, 2, 3});
 
   private static final long ALIAS_FAMILY_NAME = Name.parse("Doe").firstWord();
 
@@ -53,7 +62,7 @@ record NormalizedIdentity(
       family = Name.PLACEHOLDER;
     }
     BirthDate date = BirthDate.parse(identity.birthDate());
-    int sex = parseSex(identity.sex());
+    int sex = SEXES.get(new Words(identity.sex()).hashAll());
     Address address = Address.parse(identity.street(), identity.city(), identity.postalCode());
     boolean placeholderDate =
         date.isPlaceholder()
@@ -74,10 +83,10 @@ record NormalizedIdentity(
             || alias
             || counts.hasTrait(SiteTrait.SHARED_IDENTITY, person)
             || PLACEHOLDER_FULL_NAMES.contains(hashFullName(given, family));
-    boolean missingDate = date.equals(BirthDate.MISSING);
+    boolean missingDate = date.toNumber() == 0;
     int flags =
-        maskIf(given.equals(Name.MISSING), DataQualityFlag.MISSING_GIVEN_NAME)
-            | maskIf(family.equals(Name.MISSING), DataQualityFlag.MISSING_FAMILY_NAME)
+        maskIf(given.isEmpty(), DataQualityFlag.MISSING_GIVEN_NAME)
+            | maskIf(family.isEmpty(), DataQualityFlag.MISSING_FAMILY_NAME)
             | maskIf(placeholderName, DataQualityFlag.PLACEHOLDER_NAME)
             | maskIf(placeholderIdentity, DataQualityFlag.PLACEHOLDER_IDENTITY)
             | maskIf(
@@ -90,7 +99,7 @@ record NormalizedIdentity(
                 DataQualityFlag.INVALID_BIRTH_DATE)
             | maskIf(placeholderDate, DataQualityFlag.PLACEHOLDER_BIRTH_DATE)
             | maskIf(sex == 0, DataQualityFlag.UNKNOWN_SEX)
-            | maskIf(address.equals(Address.MISSING), DataQualityFlag.MISSING_ADDRESS)
+            | maskIf(address.isMissing(), DataQualityFlag.MISSING_ADDRESS)
             | maskIf(identity.patientId().isBlank(), DataQualityFlag.MISSING_PATIENT_ID);
     if (placeholderIdentity) {
       // The date and address beside an invented name are usually invented too.
@@ -111,12 +120,12 @@ record NormalizedIdentity(
 
   /** Returns whether an exact identifier is empty or a default such as "unknown" or "000000". */
   static boolean isPlaceholderIdentifier(String text) {
-    String joined = TextNormalizer.joinWords(text);
-    return PLACEHOLDER_IDENTIFIERS.contains(joined)
+    var words = new Words(text);
+    return PLACEHOLDER_IDENTIFIERS.contains(words.hashAll())
         || text.strip().equals("\\N")
-        || (joined.length() >= 3 && CharMatcher.is('x').matchesAllOf(joined))
-        || CharMatcher.is('0').matchesAllOf(joined)
-        || (joined.length() >= 7 && CharMatcher.is('9').matchesAllOf(joined));
+        || (words.getLength() >= 3 && words.consistsOf('x'))
+        || words.consistsOf('0')
+        || (words.getLength() >= 7 && words.consistsOf('9'));
   }
 
   /** Returns a fingerprint that most records of one person share. */
@@ -144,15 +153,6 @@ record NormalizedIdentity(
 
   private static long hashFullName(Name given, Name family) {
     return given.firstWord() + family.firstWord();
-  }
-
-  private static int parseSex(String text) {
-    return switch (TextNormalizer.joinWords(text)) {
-      case "f", "female" -> 1;
-      case "m", "male" -> 2;
-      case "other" -> 3;
-      default -> 0;
-    };
   }
 
   private static int maskIf(boolean condition, DataQualityFlag flag) {

@@ -102,11 +102,11 @@ enum Part {
       case MONTH_DAY -> identity.birthDate().getPossibleMonthDay();
       case YEAR_MONTH -> identity.birthDate().combineWithYear(identity.birthDate().month());
       case YEAR_DAY -> identity.birthDate().combineWithYear(identity.birthDate().day());
-      case NO_BUILDING -> address.getBuilding() == Fingerprints.MISSING ? 1 : Fingerprints.MISSING;
+      case NO_BUILDING -> address.building() == Fingerprints.MISSING ? 1 : Fingerprints.MISSING;
       case SEX -> identity.sex();
-      case LOCATION -> address.getLocation();
-      case BUILDING -> Fingerprints.selectPresent(address.getBuilding(), address.postalCode());
-      case FULL_ADDRESS -> Fingerprints.hashParts(address.getBuilding(), address.getLocation());
+      case LOCATION -> address.location();
+      case BUILDING -> Fingerprints.selectPresent(address.building(), address.postalCode());
+      case FULL_ADDRESS -> Fingerprints.hashParts(address.building(), address.location());
       case POSTAL_CODE -> address.postalCode();
       case CITY -> Fingerprints.selectPresent(address.city(), address.postalCode());
       case REGION -> address.region();

@@ -1,12 +1,12 @@
 package org.ruvale.encoding;
 
-import org.apache.commons.codec.language.Soundex;
-
 /** Numbers the Soundex codes, a letter and three digits from 0 to 6, from 1 on. */
 final class SoundCodes {
   static final int MISSING = 0;
   static final int BIT_COUNT = 14;
 
+  private static final String DIGITS = "01230120022455012623010202";
+  private static final int DIGIT_COUNT = 3;
   private static final int RADIX = 7;
   private static final int CODES_PER_LETTER = RADIX * RADIX * RADIX;
   private static final long[] FINGERPRINTS = new long[1 + 26 * CODES_PER_LETTER];
@@ -23,11 +23,25 @@ final class SoundCodes {
   private SoundCodes() {}
 
   /** Takes a word of the letters a to z. */
-  static int computeCode(String word) {
-    String soundex = Soundex.US_ENGLISH.soundex(word);
-    return 1
-        + (soundex.charAt(0) - 'A') * CODES_PER_LETTER
-        + Integer.parseInt(soundex, 1, 4, RADIX);
+  static int computeCode(byte[] word) {
+    int code = word[0] - 'a';
+    int previousDigit = DIGITS.charAt(code) - '0';
+    int digitCount = 0;
+    for (int index = 1; index < word.length && digitCount < DIGIT_COUNT; index++) {
+      // Unlike a vowel, these two do not separate equal digits.
+      if (word[index] != 'h' && word[index] != 'w') {
+        int digit = DIGITS.charAt(word[index] - 'a') - '0';
+        if (digit != 0 && digit != previousDigit) {
+          code = code * RADIX + digit;
+          digitCount++;
+        }
+        previousDigit = digit;
+      }
+    }
+    for (; digitCount < DIGIT_COUNT; digitCount++) {
+      code *= RADIX;
+    }
+    return 1 + code;
   }
 
   /** Returns the fingerprint of the code's text. */

@@ -1,10 +1,15 @@
 package org.ruvale.encoding;
 
-import com.google.common.collect.ImmutableSet;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +20,10 @@ final class SpellingCorrector {
   private static final int MIN_LETTERS = 4;
   private static final double MIN_FREQUENCY = 2e-5;
 
-  private final Set<String> knownSpellings;
+  private final LongSet knownSpellings;
 
-  /** The most frequent name for each spelling, and for each spelling with one letter deleted. */
-  private final Map<String, Candidate> candidates = new HashMap<>();
+  /** The most frequent name for each of {@link #hashDeletions}. */
+  private final Long2ObjectMap<Candidate> candidates = new Long2ObjectOpenHashMap<>();
 
   private record Candidate(Name name, double frequency) {
     private static final Comparator<Candidate> ORDER =
@@ -35,12 +40,13 @@ final class SpellingCorrector {
     var frequencies = new HashMap<>(listedFrequencies);
     Name.getKnownSpellings()
         .forEach(spelling -> frequencies.merge(spelling, MIN_FREQUENCY, Math::max));
-    knownSpellings = ImmutableSet.copyOf(frequencies.keySet());
+    knownSpellings =
+        LongOpenHashSet.toSet(frequencies.keySet().stream().mapToLong(Fingerprints::hashText));
     frequencies.forEach((spelling, frequency) -> {
       if (frequency >= MIN_FREQUENCY && spelling.length() >= MIN_LETTERS) {
         var candidate = new Candidate(Name.fromSpelling(spelling), frequency);
-        for (int index = 0; index <= spelling.length(); index++) {
-          candidates.merge(deleteLetter(spelling, index), candidate, Candidate::selectMoreFrequent);
+        for (long deletion : hashDeletions(spelling)) {
+          candidates.merge(deletion, candidate, Candidate::selectMoreFrequent);
         }
       }
     });
@@ -56,12 +62,13 @@ final class SpellingCorrector {
   }
 
   private @Nullable Name findCorrection(String spelling) {
-    if (spelling.length() < MIN_LETTERS - 1 || knownSpellings.contains(spelling)) {
+    if (spelling.length() < MIN_LETTERS - 1
+        || knownSpellings.contains(Fingerprints.hashText(spelling))) {
       return null;
     }
     Candidate best = null;
-    for (int index = 0; index <= spelling.length(); index++) {
-      Candidate candidate = candidates.get(deleteLetter(spelling, index));
+    for (long deletion : hashDeletions(spelling)) {
+      Candidate candidate = candidates.get(deletion);
       if (candidate != null) {
         best = best == null ? candidate : best.selectMoreFrequent(candidate);
       }
@@ -69,10 +76,16 @@ final class SpellingCorrector {
     return best == null ? null : best.name();
   }
 
-  /** Returns {@code spelling} itself if {@code index} is its length. */
-  private static String deleteLetter(String spelling, int index) {
-    return index == spelling.length()
-        ? spelling
-        : spelling.substring(0, index).concat(spelling.substring(index + 1));
+  /** Returns the fingerprints of {@code spelling}, and of each with one letter deleted. */
+  private static long[] hashDeletions(String spelling) {
+    byte[] letters = spelling.getBytes(ISO_8859_1);
+    long[] fingerprints = new long[letters.length + 1];
+    fingerprints[letters.length] = Fingerprints.hashBytes(letters, 0, letters.length);
+    // The deleted letter is at index 0, and each swap restores it and deletes the next one.
+    for (int index = 0; index < letters.length; index++) {
+      ByteArrays.swap(letters, 0, index);
+      fingerprints[index] = Fingerprints.hashBytes(letters, 1, letters.length);
+    }
+    return fingerprints;
   }
 }

@@ -10,14 +10,12 @@ import com.google.common.base.Suppliers;
 import com.ibm.icu.text.Transliterator;
 import java.nio.charset.Charset;
 import java.text.Normalizer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Reduces text in any script to words of lower-case ASCII letters and digits. */
+/** Transliterates text in any script to ASCII, for {@link Words}. */
 final class TextNormalizer {
   /** Longer values are cut, which bounds the work for one record. */
   private static final int MAX_CHARACTERS = 200;
@@ -49,50 +47,6 @@ final class TextNormalizer {
 
   private TextNormalizer() {}
 
-  /** Splits at white space and punctuation, except at apostrophes. */
-  static List<String> splitWords(String text) {
-    String ascii = convertToAscii(text.substring(0, Math.min(text.length(), MAX_CHARACTERS)));
-    var words = new ArrayList<String>(4);
-    char[] word = new char[ascii.length()];
-    int length = 0;
-    for (int index = 0; index <= ascii.length(); index++) {
-      char character = index < ascii.length() ? ascii.charAt(index) : ' ';
-      if (isWordCharacter(character)) {
-        word[length++] = character;
-      } else if (Ascii.isUpperCase(character)) {
-        word[length++] = Ascii.toLowerCase(character);
-      } else if (character > Ascii.MAX && Character.getType(character) == Character.OTHER_LETTER) {
-        // A letter without a transliteration still compares equal to itself.
-        word[length++] = (char) ('a' + character % 26);
-      } else if (character != '\'' && character <= Ascii.MAX && length > 0) {
-        words.add(new String(word, 0, length));
-        length = 0;
-      }
-    }
-    return words;
-  }
-
-  static String joinWords(String text) {
-    return isOneWord(text) ? text : concatenateWords(splitWords(text));
-  }
-
-  private static boolean isOneWord(String text) {
-    for (int index = 0; index < text.length(); index++) {
-      if (!isWordCharacter(text.charAt(index))) {
-        return false;
-      }
-    }
-    return text.length() <= MAX_CHARACTERS;
-  }
-
-  private static boolean isWordCharacter(char character) {
-    return Ascii.isLowerCase(character) || (character >= '0' && character <= '9');
-  }
-
-  static String concatenateWords(List<String> words) {
-    return words.size() == 1 ? words.getFirst() : String.join("", words);
-  }
-
   /** A plain loop: {@link CharMatcher} makes a virtual call for each character. */
   private static boolean isAscii(String text) {
     int allBits = 0;
@@ -117,7 +71,8 @@ final class TextNormalizer {
     return TO_ASCII.get().transliterate(text);
   }
 
-  private static String convertToAscii(String typed) {
+  static String convertToAscii(String value) {
+    String typed = value.substring(0, Math.min(value.length(), MAX_CHARACTERS));
     if (isAscii(typed)) {
       return typed;
     }

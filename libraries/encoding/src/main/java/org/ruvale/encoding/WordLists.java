@@ -6,6 +6,8 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Resources;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -43,5 +45,9 @@ final class WordLists {
 
   static Set<String> splitToSet(String words) {
     return ImmutableSet.copyOf(WORDS.splitToList(words));
+  }
+
+  static LongSet splitToFingerprints(String words) {
+    return LongOpenHashSet.toSet(WORDS.splitToStream(words).mapToLong(Fingerprints::hashText));
   }
 }

@@ -58,7 +58,8 @@ public record SiteSecrets(
    * linkers see, and equal for all spellings of an integer or a GUID, and with any NUL padding.
    */
   public long computeRecordKey(String recordId) {
-    String unpaddedId = CharMatcher.is('\0').trimTrailingFrom(recordId);
+    String unpaddedId =
+        recordId.endsWith("\0") ? CharMatcher.is('\0').trimTrailingFrom(recordId) : recordId;
     String normalizedId =
         NumericText.normalizeHexadecimalId(unpaddedId)
             .orElseGet(() -> NumericText.normalizeInteger(unpaddedId));
@@ -70,8 +71,14 @@ public record SiteSecrets(
    * one day, whatever their batches.
    */
   public int computeOrderKey(String recordId) {
-    return (int) (computeRecordKey(recordId) >> (Long.SIZE - ORDER_KEY_BITS))
-        + (1 << (ORDER_KEY_BITS - 1));
+    return getOrderKey(computeRecordKey(recordId));
+  }
+
+  /**
+   * Returns the {@link #computeOrderKey order key} within a {@link #computeRecordKey record key}.
+   */
+  public static int getOrderKey(long recordKey) {
+    return (int) (recordKey >> (Long.SIZE - ORDER_KEY_BITS)) + (1 << (ORDER_KEY_BITS - 1));
   }
 
   /** Returns the batch digest that control stores for a segment file. */

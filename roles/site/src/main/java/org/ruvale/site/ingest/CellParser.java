@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.List;
@@ -17,8 +18,10 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.ColumnEncoding;
+import org.ruvale.query.expression.Interval;
 import org.ruvale.query.schema.CodeSystem;
 import org.ruvale.query.schema.DataDictionary.Column;
+import org.ruvale.query.schema.DataDictionary.Kind;
 import org.ruvale.sharing.StandbyLayout;
 import org.ruvale.site.input.CodeListParser;
 import org.ruvale.site.input.DateParser;
@@ -60,6 +63,7 @@ final class CellParser {
   /** Null markers that are also names, unless they have the letter case of a data frame. */
   private static final Pattern POSSIBLE_NAME = Pattern.compile("(?!Na[NT]$)[A-Za-z]+");
 
+  private static final Splitter STORED_CODES = Splitter.on(RowGroup.CODE_SEPARATOR);
   private static final CharMatcher LOWER_CASE = CharMatcher.inRange('a', 'z');
 
   private final StandbyLayout standbyLayout;
@@ -122,24 +126,80 @@ final class CellParser {
     return NullMarkers.isNull(text) || UNKNOWN_SEXES.contains(Ascii.toLowerCase(text));
   }
 
-  /** Returns the value of a date, category or number cell; null for an unknown {@code sex}. */
-  long parseValue(Column column, String text, CellType type) {
-    return text.isEmpty()
-        ? RowGroup.NULL
-        : getCached(
-            valueCaches.computeIfAbsent(column.name(), _ -> new ConcurrentHashMap<>()),
-            text,
-            _ -> computeValue(column, text, type));
+  /** Returns the parser of a date, category or number column. An unknown {@code sex} is null. */
+  Function<String, Long> createValueParser(Column column, CellType type) {
+    Map<String, Long> cache =
+        valueCaches.computeIfAbsent(column.name(), _ -> new ConcurrentHashMap<>());
+    Function<String, Long> compute = text -> computeValue(column, text, type);
+    Interval range = ColumnEncoding.getRange(column);
+    int scale = column.kind() == Kind.NUMBER ? ColumnEncoding.getScale(column) : 0;
+    return text -> {
+      if (text.isEmpty()) {
+        return RowGroup.NULL;
+      }
+      long value = findPlainValue(column.kind(), text, type, scale);
+      return value != RowGroup.NULL && value >= range.min() && value <= range.max()
+          ? value
+          : getCached(cache, text, compute);
+    };
   }
 
-  /** Returns the stored codes of a cell, in their order. */
-  String parseCodes(Column column, String text, CellType type) {
-    return text.isEmpty()
-        ? text
-        : getCached(
-            codeCaches.computeIfAbsent(column.name(), _ -> new ConcurrentHashMap<>()),
-            text,
-            _ -> computeCodes(column, text, type));
+  /** Returns the function from a cell to its stored codes, in their order. */
+  Function<String, String> createCodesParser(Column column, CellType type) {
+    Map<String, String> cache =
+        codeCaches.computeIfAbsent(column.name(), _ -> new ConcurrentHashMap<>());
+    Function<String, String> compute = text -> computeCodes(column, text, type);
+    Optional<StandbyLayout.Placement> limits = standbyLayout.findColumn(column.name());
+    return text -> {
+      String codes = text.isEmpty() ? text : parseEntries(text, cache, compute);
+      if (limits.isPresent() && !codes.isEmpty()) {
+        int slot = 0;
+        for (String code : STORED_CODES.split(codes)) {
+          CodeLimits.checkCode(limits.get().column(), slot++, code);
+        }
+      }
+      return codes;
+    };
+  }
+
+  /** Caches the entries of a list apart, since their combinations rarely repeat. */
+  private static String parseEntries(
+      String text, Map<String, String> cache, Function<String, String> compute) {
+    if (text.indexOf('|') < 0 && text.indexOf(';') < 0) {
+      return getCached(cache, text, compute);
+    }
+    var codes = new StringBuilder(text.length());
+    for (int start = 0, end = 0; end < text.length(); start = ++end) {
+      while (end < text.length() && text.charAt(end) != '|' && text.charAt(end) != ';') {
+        end++;
+      }
+      String entryCodes;
+      try {
+        entryCodes = getCached(cache, text.substring(start, end), compute);
+      } catch (IllegalArgumentException e) {
+        entryCodes = "";
+      }
+      // Whether a missing entry is valid depends on its position.
+      if (entryCodes.isEmpty()) {
+        return getCached(cache, text, compute);
+      }
+      (start == 0 ? codes : codes.append(RowGroup.CODE_SEPARATOR)).append(entryCodes);
+    }
+    return codes.toString();
+  }
+
+  /** Parses the usual forms, for less than the cache misses of a lookup. Others give null. */
+  private long findPlainValue(Kind kind, String text, CellType type, int scale) {
+    if (kind == Kind.DATE) {
+      LocalDate date = getDateParser(type).findIsoDate(text);
+      return date == null ? RowGroup.NULL : date.toEpochDay();
+    }
+    long number = kind == Kind.NUMBER ? getNumberParser(type).findPlainNumber(text, scale) : -1;
+    return number < 0 ? RowGroup.NULL : number;
+  }
+
+  private NumberParser getNumberParser(CellType type) {
+    return type == CellType.FRACTIONAL ? TYPED_NUMBERS : numbers;
   }
 
   /** Returns the receipt's notes on the cells so far. */
@@ -154,7 +214,10 @@ final class CellParser {
 
   /** Never fails: a defective birth date is still linkage evidence. */
   BirthDate parseBirthDate(String text, CellType type) {
-    return getCached(birthDates, text, _ -> computeBirthDate(text, type));
+    LocalDate date = getDateParser(type).findIsoDate(text);
+    return date != null
+        ? new BirthDate(text, date, null)
+        : getCached(birthDates, text, _ -> computeBirthDate(text, type));
   }
 
   private long computeValue(Column column, String text, CellType type) {
@@ -171,8 +234,7 @@ final class CellParser {
       return RowGroup.NULL;
     }
     return switch (column.kind()) {
-      case NUMBER ->
-          (type == CellType.FRACTIONAL ? TYPED_NUMBERS : numbers).parseNumber(column, text);
+      case NUMBER -> getNumberParser(type).parseNumber(column, text);
       case DATE -> ColumnEncoding.encodeValue(column, convertDate(text, type));
       default ->
           ColumnEncoding.encodeValue(
@@ -201,10 +263,6 @@ final class CellParser {
     }
     if (system.isUnknown() && codes.stream().anyMatch(LOWER_CASE::matchesAnyOf)) {
       columnsWithLowerCase.add(column.name());
-    }
-    Optional<StandbyLayout.Placement> limits = standbyLayout.findColumn(column.name());
-    for (int slot = 0; limits.isPresent() && slot < codes.size(); slot++) {
-      CodeLimits.checkCode(limits.get().column(), slot, codes.get(slot));
     }
     return String.join(String.valueOf(RowGroup.CODE_SEPARATOR), codes);
   }

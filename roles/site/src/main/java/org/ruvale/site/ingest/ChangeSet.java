@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -348,12 +349,17 @@ final class ChangeSet {
   }
 
   private byte[] encodeRowGroup(IntList indexes, List<StoredColumn> columns) {
-    List<CellBuffer> buffers = columns.stream().map(_ -> new CellBuffer()).toList();
+    // Reading them in a loop of its own lets the cache misses of the unordered file overlap.
+    EncodedRow[] encodedRows = new EncodedRow[indexes.size()];
+    Arrays.setAll(encodedRows, position -> getRow(indexes.getInt(position)));
+    List<CellBuffer> buffers =
+        columns.stream().map(_ -> new CellBuffer(4 * indexes.size())).toList();
     int ageIndex = columns.size() - 1;
-    var summaries = new CellBuffer();
+    var summaries = new CellBuffer(IdentityRows.WORDS_PER_ROW * Long.BYTES * indexes.size());
     var correctionFlags = new CellBuffer();
-    indexes.forEach((int index) -> {
-      EncodedRow row = getRow(index);
+    for (int position = 0; position < encodedRows.length; position++) {
+      int index = indexes.getInt(position);
+      EncodedRow row = encodedRows[position];
       correctionFlags.addValue(index < 0 || restatedRows.get(index) ? 1 : RowGroup.NULL);
       if (index < 0) {
         getCorrection(index).identities().writeRow(getCorrection(index).storedRow(), summaries);
@@ -375,7 +381,7 @@ final class ChangeSet {
         }
         offset = end;
       }
-    });
+    }
     return RowGroup.encodeRowGroup(
         indexes.size(),
         Streams.concat(

@@ -72,10 +72,6 @@ record EncodedRow(byte[] bytes) {
   }
 
   private String readText(int offset) {
-    try {
-      return CodedInputStream.newInstance(bytes, offset, bytes.length - offset).readString();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return CellBuffer.decodeText(bytes, offset, CellBuffer.skipCell(bytes, offset, true));
   }
 }

@@ -3,6 +3,7 @@ package org.ruvale.site.ingest;
 import com.google.common.hash.Hashing;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,8 @@ final class FrequentIdentifiers {
   private static final int MIN_DISTINCT_COUNT = 20;
   private static final int MAX_NOTE_COUNT = 5;
   private static final int MAX_INSPECTED_COUNT = 50;
+  private static final int BIRTH_DATE_INDEX =
+      Identities.STANDARD_IDENTIFIERS.indexOf(Identities.BIRTH_DATE);
   private static final int MISSING = 0;
   private static final String NAME = "name and birth date";
   private static final int AMBIGUOUS_IDENTITY_FLAGS =
@@ -36,28 +39,23 @@ final class FrequentIdentifiers {
 
   private final SortedRows rows;
   private final int identifierCount;
-  private final int birthDateIndex;
-  private final int[] patientHashes;
-  private final int[] nameHashes;
 
   /**
    * An identifier whose rows are grouped.
    *
+   * @param rotation the bits by which {@link #hashIdentifiers} is rotated, so that the hash of this
+   *     identifier is the upper half
    * @param minDistinctShare of a group's rows, the share with different values of the other
    *     identifier from which it is not one person. Typing errors alone vary a quarter of names
    */
-  private record Grouping(
-      String name, int[] hashes, String otherName, int[] otherHashes, double minDistinctShare) {}
+  private record Grouping(String name, String otherName, int rotation, double minDistinctShare) {}
 
   /** The rows with one hash, and how many different values of the other identifier they have. */
   private record Group(int hash, int rowCount, int distinctCount) {}
 
   private FrequentIdentifiers(SortedRows rows, List<String> identifiers) {
     identifierCount = identifiers.size();
-    birthDateIndex = identifiers.indexOf(Identities.BIRTH_DATE);
     this.rows = rows;
-    patientHashes = new int[rows.getRowCount()];
-    nameHashes = new int[rows.getRowCount()];
   }
 
   static List<String> listNotes(SortedRows rows, RecordSchema schema) {
@@ -65,28 +63,35 @@ final class FrequentIdentifiers {
   }
 
   private List<String> listNotes() {
-    IntStream.range(0, rows.getRowCount()).parallel().forEach(this::hashRow);
     return Stream.of(
-            new Grouping(NAME, nameHashes, "patient_id", patientHashes, 0.1),
-            new Grouping("patient_id", patientHashes, "name or birth date", nameHashes, 0.75))
+            new Grouping(NAME, "patient_id", 0, 0.1),
+            new Grouping("patient_id", "name or birth date", Integer.SIZE, 0.75))
+        .parallel()
         .flatMap(this::describeGroups)
         .toList();
   }
 
-  /** The identifiers start with {@code patient_id}, the names and the birth date. */
-  private void hashRow(int index) {
-    EncodedRow row = rows.getRow(index);
+  /**
+   * Returns a hash of the names and the birth date in the upper half, and of {@code patient_id} in
+   * the lower. The identifiers start with those.
+   */
+  static long hashIdentifiers(EncodedRow row) {
     int patientOffset = row.getIdentifiersOffset();
     int nameOffset = CellBuffer.skipCell(row.bytes(), patientOffset, true);
     int dateOffset = nameOffset;
-    for (int cell = 1; cell < birthDateIndex; cell++) {
+    for (int cell = 1; cell < BIRTH_DATE_INDEX; cell++) {
       dateOffset = CellBuffer.skipCell(row.bytes(), dateOffset, true);
     }
     int end = CellBuffer.skipCell(row.bytes(), dateOffset, true);
-    boolean hasName = dateOffset - nameOffset > birthDateIndex - 1;
-    patientHashes[index] =
+    boolean hasName = dateOffset - nameOffset > BIRTH_DATE_INDEX - 1;
+    int patientHash =
         nameOffset - patientOffset > 1 ? hashCells(row, patientOffset, nameOffset) : MISSING;
-    nameHashes[index] = hasName ? hashCells(row, nameOffset, end) : MISSING;
+    int nameHash = hasName ? hashCells(row, nameOffset, end) : MISSING;
+    return (long) nameHash << Integer.SIZE | Integer.toUnsignedLong(patientHash);
+  }
+
+  private long getHashes(Grouping grouping, int index) {
+    return Long.rotateLeft(rows.getIdentifierHashes(index), grouping.rotation());
   }
 
   private static int hashCells(EncodedRow row, int start, int end) {
@@ -109,7 +114,7 @@ final class FrequentIdentifiers {
   private Optional<String> describeGroup(Grouping grouping, Group group) {
     EncodedRow firstRow =
         IntStream.range(0, rows.getRowCount())
-            .filter(index -> grouping.hashes()[index] == group.hash())
+            .filter(index -> getHashes(grouping, index) >> Integer.SIZE == group.hash())
             .mapToObj(rows::getRow)
             .min(Comparator.comparingLong(EncodedRow::getLine))
             .orElseThrow();
@@ -130,15 +135,9 @@ final class FrequentIdentifiers {
                 grouping.otherName()));
   }
 
-  private static List<Group> findGroups(Grouping grouping) {
-    int[] hashes = grouping.hashes();
-    int[] otherHashes = grouping.otherHashes();
-    long[] pairs =
-        IntStream.range(0, hashes.length)
-            .filter(index -> hashes[index] != MISSING)
-            .mapToLong(
-                index -> (long) hashes[index] << 32 | Integer.toUnsignedLong(otherHashes[index]))
-            .toArray();
+  private List<Group> findGroups(Grouping grouping) {
+    long[] pairs = new long[rows.getRowCount()];
+    Arrays.setAll(pairs, index -> getHashes(grouping, index));
     LongArrays.radixSort(pairs);
     List<Group> groups = new ArrayList<>();
     for (int start = 0, end; start < pairs.length; start = end) {
@@ -147,9 +146,11 @@ final class FrequentIdentifiers {
         distinctCount += pairs[end] == pairs[end - 1] ? 0 : 1;
       }
       int rowCount = end - start;
-      if (rowCount >= MIN_ROW_COUNT
-          || distinctCount
-              >= Math.max(MIN_DISTINCT_COUNT, rowCount * grouping.minDistinctShare())) {
+      boolean isFrequent =
+          rowCount >= MIN_ROW_COUNT
+              || distinctCount
+                  >= Math.max(MIN_DISTINCT_COUNT, rowCount * grouping.minDistinctShare());
+      if (isFrequent && pairs[start] >> 32 != MISSING) {
         groups.add(new Group((int) (pairs[start] >> 32), rowCount, distinctCount));
       }
     }

@@ -1,7 +1,6 @@
 package org.ruvale.site.ingest;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.BitSet;
@@ -50,12 +49,9 @@ final class IdentityRows implements IdentitySummary.Rows {
   }
 
   static IdentityRows readStoredRows(RowGroup rowGroup) {
-    if (!rowGroup.hasColumn(RowGroup.IDENTITY_SUMMARY)) {
-      return computeRows(rowGroup);
-    }
-    long[] words = new long[WORDS_PER_ROW * rowGroup.getRowCount()];
-    ByteBuffer.wrap(rowGroup.readEncodedCells(RowGroup.IDENTITY_SUMMARY)).asLongBuffer().get(words);
-    return new IdentityRows(words);
+    return rowGroup.hasColumn(RowGroup.IDENTITY_SUMMARY)
+        ? new IdentityRows(rowGroup.readIdentitySummaries())
+        : computeRows(rowGroup);
   }
 
   /** Normalizes the identifiers, since segments before version 3 have only those. */

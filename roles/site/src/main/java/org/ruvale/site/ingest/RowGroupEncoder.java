@@ -8,10 +8,12 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.encoding.DataQualityFlag;
@@ -44,16 +46,26 @@ final class RowGroupEncoder {
 
   private final RecordSchema schema;
   private final Header header;
-  private final List<CellType> cellTypes;
   private final CellParser parser;
   private final ToLongFunction<String> computeKey;
-  private final List<String> identifiers;
-  private final List<Column> clinicalColumns;
+  private final InputColumn<String> recordIdColumn;
+  private final InputColumn<Boolean> deletedColumn;
+  private final InputColumn<String> birthYearColumn;
+  private final InputColumn<Boolean> unknownSexColumn;
+  private final List<InputColumn<String>> identifierColumns;
+
+  /** A codes column gives a string, and any other a long. */
+  private final List<InputColumn<?>> clinicalColumns = new ArrayList<>();
+
+  private final CellType birthDateType;
+  private final Matcher totalLabel = TOTAL_LABEL.matcher("");
   private final int birthDateIndex;
   private final int startDateIndex;
   private final int endDateIndex;
   private final int sexIndex;
-  private final boolean readsBirthYear;
+
+  /** The current row's cells, without surrounding white space. */
+  private final String[] texts;
 
   /**
    * The current row's {@code birth_year}; empty if its birth date is complete or has another year.
@@ -61,23 +73,34 @@ final class RowGroupEncoder {
   private String birthYear = "";
 
   private final BatchStatistics statistics = new BatchStatistics();
-  private final CellBuffer cells = new CellBuffer();
+  private final CellBuffer cells = new CellBuffer(1 << 16);
   private final LongArrayList keys = new LongArrayList();
   private final IntArrayList rowEnds = new IntArrayList();
   private final LongArrayList identityWords = new LongArrayList();
+  private final LongArrayList identifierHashes = new LongArrayList();
   private final int[] emptyCellCounts;
   private final int[] flagCounts = new int[Integer.SIZE];
 
   /**
-   * The rows one after another, with the record key, the end offset and the words of the {@link
-   * IdentityRows} of each.
+   * The rows one after another, with the record key, the end offset, the words of the {@link
+   * IdentityRows} and the {@link FrequentIdentifiers#hashIdentifiers} of each.
    */
   record Result(
       byte[] rows,
       LongList keys,
       IntList rowEnds,
       LongList identityWords,
+      LongList identifierHashes,
       BatchStatistics statistics) {}
+
+  /**
+   * One of the network's columns.
+   *
+   * @param cellIndex -1 if the file lacks the column
+   * @param absentValue the result for such a file, and for an invalid cell
+   */
+  private record InputColumn<T>(
+      String name, int cellIndex, Function<String, T> parse, T absentValue) {}
 
   /** A row's identifiers, with its birth date if that is valid and no placeholder. */
   private record ParsedIdentity(IdentitySummary summary, @Nullable LocalDate birthDate) {}
@@ -90,18 +113,44 @@ final class RowGroupEncoder {
       ToLongFunction<String> computeKey) {
     this.schema = schema;
     this.header = header;
-    this.cellTypes = cellTypes;
     this.parser = parser;
     this.computeKey = computeKey;
-    identifiers = schema.listIdentifiers();
-    clinicalColumns = schema.dictionary().columns();
+    recordIdColumn = findColumn(Header.RECORD_ID, this::checkRecordId, "");
+    deletedColumn = findColumn(RowGroup.DELETED, CellParser::parseDeleted, false);
+    birthYearColumn =
+        schema.readsBirthYear()
+            ? findColumn(RecordSchema.BIRTH_YEAR, CellParser::parseBirthYear, "")
+            : new InputColumn<>(RecordSchema.BIRTH_YEAR, -1, CellParser::parseBirthYear, "");
+    unknownSexColumn = findColumn("sex", CellParser::isUnknownSex, true);
+    List<String> identifiers = schema.listIdentifiers();
+    identifierColumns =
+        identifiers.stream()
+            .map(name -> findColumn(name, text -> CellParser.parseIdentifier(name, text), ""))
+            .toList();
+    for (Column column : schema.dictionary().columns()) {
+      CellType type = getCellType(cellTypes, column.name());
+      clinicalColumns.add(
+          column.kind() == Kind.CODES
+              ? findColumn(column.name(), parser.createCodesParser(column, type), "")
+              : findColumn(column.name(), parser.createValueParser(column, type), RowGroup.NULL));
+    }
+    birthDateType = getCellType(cellTypes, Identities.BIRTH_DATE);
     birthDateIndex = identifiers.indexOf(Identities.BIRTH_DATE);
-    List<String> clinicalNames = clinicalColumns.stream().map(Column::name).toList();
+    List<String> clinicalNames = clinicalColumns.stream().map(InputColumn::name).toList();
     startDateIndex = clinicalNames.indexOf("start_date");
     endDateIndex = clinicalNames.indexOf("end_date");
     sexIndex = clinicalNames.indexOf("sex");
-    readsBirthYear = schema.readsBirthYear();
+    texts = new String[header.row().cells().size()];
     emptyCellCounts = new int[header.row().cells().size()];
+  }
+
+  private <T> InputColumn<T> findColumn(String name, Function<String, T> parse, T absentValue) {
+    return new InputColumn<>(name, header.getCellIndex(name), parse, absentValue);
+  }
+
+  private CellType getCellType(List<CellType> cellTypes, String column) {
+    int index = header.getCellIndex(column);
+    return index < 0 ? CellType.TEXT : cellTypes.get(index);
   }
 
   Result encodeRows(PackedRows rows) {
@@ -123,7 +172,8 @@ final class RowGroupEncoder {
           Ascii.toLowerCase(flag.name()),
           flagCounts[Integer.numberOfTrailingZeros(flag.getMask())]);
     }
-    return new Result(cells.toByteArray(), keys, rowEnds, identityWords, statistics);
+    return new Result(
+        cells.toByteArray(), keys, rowEnds, identityWords, identifierHashes, statistics);
   }
 
   /** Returns whether the row has the header's shape, so that its cells can be interpreted. */
@@ -157,24 +207,28 @@ final class RowGroupEncoder {
   }
 
   private void encodeRow(Row row) {
-    String recordId = parseCell(row, Header.RECORD_ID, RowGroupEncoder::checkRecordId, "");
-    boolean isWithdrawal = parseCell(row, RowGroup.DELETED, CellParser::parseDeleted, false);
+    for (int index = 0; index < texts.length; index++) {
+      texts[index] = row.getCell(index);
+    }
+    String recordId = parseCell(row, recordIdColumn);
+    boolean isWithdrawal = parseCell(row, deletedColumn);
+    int start = cells.getSize();
     cells.addValue(row.line());
     cells.addText(recordId);
     cells.addValue(isWithdrawal ? 1 : RowGroup.NULL);
 
     // A withdrawal stores nothing but its record_id.
-    String[] identity = new String[identifiers.size()];
-    String[] codes = new String[clinicalColumns.size()];
+    String[] identity = new String[identifierColumns.size()];
     long[] values = new long[clinicalColumns.size() + 1];
+    // Null in a column of values, or in a withdrawal: an empty cell of either kind is the same.
+    @Nullable String[] codes = new String[values.length];
     Arrays.fill(identity, "");
-    Arrays.fill(codes, "");
     Arrays.fill(values, RowGroup.NULL);
     if (isWithdrawal) {
       statistics.withdrawalCount++;
       identityWords.size(identityWords.size() + IdentityRows.WORDS_PER_ROW);
     } else {
-      countEmptyCells(row);
+      countEmptyCells();
       ParsedIdentity parsed = parseIdentity(row, recordId, identity);
       LocalDate birthDate = parsed.birthDate();
       parseClinicalCells(row, codes, values);
@@ -191,42 +245,37 @@ final class RowGroupEncoder {
       cells.addText(cell);
     }
     for (int index = 0; index < values.length; index++) {
-      if (index < codes.length && clinicalColumns.get(index).kind() == Kind.CODES) {
-        cells.addText(codes[index]);
+      String text = codes[index];
+      if (text != null) {
+        cells.addText(text);
       } else {
         cells.addValue(values[index]);
       }
     }
     keys.add(computeKey.applyAsLong(recordId));
     rowEnds.add(cells.getSize());
+    identifierHashes.add(
+        FrequentIdentifiers.hashIdentifiers(new EncodedRow(cells.copyBytes(start))));
   }
 
-  private void countEmptyCells(Row row) {
+  private void countEmptyCells() {
     for (int index = 0; index < emptyCellCounts.length; index++) {
-      emptyCellCounts[index] += row.getCell(index).isEmpty() ? 1 : 0;
+      emptyCellCounts[index] += texts[index].isEmpty() ? 1 : 0;
     }
   }
 
   /** Fills {@code identity}. */
   private ParsedIdentity parseIdentity(Row row, String recordId, String[] identity) {
     for (int index = 0; index < identity.length; index++) {
-      String column = identifiers.get(index);
-      identity[index] =
-          parseCell(row, column, text -> CellParser.parseIdentifier(column, text), "");
+      identity[index] = parseCell(row, identifierColumns.get(index));
     }
-    birthYear =
-        readsBirthYear
-            ? parseCell(row, RecordSchema.BIRTH_YEAR, CellParser::parseBirthYear, "")
-            : "";
+    birthYear = parseCell(row, birthYearColumn);
     if (identity[birthDateIndex].isEmpty()) {
       identity[birthDateIndex] = birthYear;
     } else if (!identity[birthDateIndex].contains(birthYear)) {
       birthYear = "";
     }
-    int cellIndex = header.getCellIndex(Identities.BIRTH_DATE);
-    CellParser.BirthDate birthDate =
-        parser.parseBirthDate(
-            identity[birthDateIndex], cellIndex < 0 ? CellType.TEXT : cellTypes.get(cellIndex));
+    CellParser.BirthDate birthDate = parser.parseBirthDate(identity[birthDateIndex], birthDateType);
     identity[birthDateIndex] = birthDate.text();
     if (birthDate.failure() != null) {
       statistics.birthDates.addUnreadable(
@@ -244,35 +293,21 @@ final class RowGroupEncoder {
     return new ParsedIdentity(summary, isPlaceholder ? null : birthDate.date());
   }
 
-  private void parseClinicalCells(Row row, String[] codes, long[] values) {
-    for (int index = 0; index < codes.length; index++) {
-      Column column = clinicalColumns.get(index);
-      if (column.kind() == Kind.CODES) {
-        codes[index] =
-            parseCell(
-                row,
-                column.name(),
-                text -> parser.parseCodes(column, text, getCellType(column)),
-                "");
+  private void parseClinicalCells(Row row, @Nullable String[] codes, long[] values) {
+    for (int index = 0; index < clinicalColumns.size(); index++) {
+      Object value = parseCell(row, clinicalColumns.get(index));
+      if (value instanceof Long number) {
+        values[index] = number;
       } else {
-        values[index] =
-            parseCell(
-                row,
-                column.name(),
-                text -> parser.parseValue(column, text, getCellType(column)),
-                RowGroup.NULL);
+        codes[index] = (String) value;
       }
     }
     if (values[sexIndex] != RowGroup.NULL) {
       statistics.sexes.addReadable();
-    } else if (!parseCell(row, "sex", CellParser::isUnknownSex, true)) {
+    } else if (!parseCell(row, unknownSexColumn)) {
       statistics.sexes.addUnreadable(
           createError(row, "sex", "expected female, male, other, F, M, unknown or an empty cell"));
     }
-  }
-
-  private CellType getCellType(Column column) {
-    return cellTypes.get(header.getCellIndex(column.name()));
   }
 
   /** A spreadsheet that completes a two-digit year puts 1930 to 1949 into the next century. */
@@ -309,22 +344,20 @@ final class RowGroupEncoder {
     statistics.ageCount += values[values.length - 1] == RowGroup.NULL ? 0 : 1;
   }
 
-  /** Returns {@code absentValue} if the file lacks the column or the cell is invalid. */
-  private <T> T parseCell(Row row, String column, Function<String, T> parse, T absentValue) {
-    int index = header.getCellIndex(column);
-    if (index < 0) {
-      return absentValue;
+  private <T> T parseCell(Row row, InputColumn<T> column) {
+    if (column.cellIndex() < 0) {
+      return column.absentValue();
     }
-    String text = row.getCell(index);
+    String text = texts[column.cellIndex()];
     try {
       checkArgument(
           text.indexOf(CsvSource.UNDECODABLE) < 0,
           "the cell has bytes that are invalid in the character set; save the file as UTF-8,"
               + " or set charset, such as windows-1252");
-      return parse.apply(text);
+      return column.parse().apply(text);
     } catch (IllegalArgumentException e) {
-      statistics.addError(createError(row, column, String.valueOf(e.getMessage())));
-      return absentValue;
+      statistics.addError(createError(row, column.name(), String.valueOf(e.getMessage())));
+      return column.absentValue();
     }
   }
 
@@ -332,7 +365,7 @@ final class RowGroupEncoder {
     return new InputError(row.line(), header.getFileColumn(column), cause);
   }
 
-  private static String checkRecordId(String recordId) {
+  private String checkRecordId(String recordId) {
     checkArgument(
         !NullMarkers.isNull(recordId),
         "the cell is empty or null, and every row needs a record_id");
@@ -340,8 +373,7 @@ final class RowGroupEncoder {
         recordId.length() <= MAX_RECORD_ID_CHARS,
         "expected at most %s characters",
         MAX_RECORD_ID_CHARS);
-    checkArgument(
-        !TOTAL_LABEL.matcher(recordId.trim()).matches(), "the line is a total; delete it");
+    checkArgument(!totalLabel.reset(recordId.trim()).matches(), "the line is a total; delete it");
     return NumericText.checkExact(recordId);
   }
 }

@@ -16,7 +16,7 @@ import org.ruvale.storage.TemporaryFile;
 
 /**
  * The last row of each record of a file, ordered by record key, so that a row's index says nothing
- * about its position in the file. The rows stay in a temporary file, and memory holds 32 bytes for
+ * about its position in the file. The rows stay in a temporary file, and memory holds 40 bytes for
  * each. One thread appends and sorts; then any may read.
  */
 final class SortedRows implements Closeable {
@@ -40,6 +40,9 @@ final class SortedRows implements Closeable {
   /** The words of the {@link IdentityRows}, in the order of the file, until the rows are sorted. */
   private LongArrayList identityWords = new LongArrayList();
 
+  /** See {@link FrequentIdentifiers#hashIdentifiers}. Sorted with the rows. */
+  private LongArrayList identifierHashes = new LongArrayList();
+
   private IdentityRows identities = new IdentityRows(new long[0]);
   private MemorySegment contents = MemorySegment.NULL;
   private long fileSize;
@@ -53,6 +56,7 @@ final class SortedRows implements Closeable {
     file.write(rowGroup.rows());
     keys.addAll(rowGroup.keys());
     identityWords.addAll(rowGroup.identityWords());
+    identifierHashes.addAll(rowGroup.identifierHashes());
     for (int row = 0, start = 0; row < rowGroup.rowEnds().size(); row++) {
       int end = rowGroup.rowEnds().getInt(row);
       locations.add((fileSize + start) << SIZE_BITS | (end - start));
@@ -71,6 +75,7 @@ final class SortedRows implements Closeable {
     LongArrays.radixSort(keys.elements(), fileIndexes, 0, keys.size());
     removeReplacedRows(fileIndexes);
     locations = LongArrayList.wrap(selectRows(locations, 1, fileIndexes));
+    identifierHashes = LongArrayList.wrap(selectRows(identifierHashes, 1, fileIndexes));
     identities =
         new IdentityRows(selectRows(identityWords, IdentityRows.WORDS_PER_ROW, fileIndexes));
     identityWords = new LongArrayList();
@@ -137,6 +142,10 @@ final class SortedRows implements Closeable {
 
   IdentityRows getIdentities() {
     return identities;
+  }
+
+  long getIdentifierHashes(int index) {
+    return identifierHashes.getLong(index);
   }
 
   long getKey(int index) {

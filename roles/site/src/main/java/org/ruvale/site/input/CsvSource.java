@@ -1,12 +1,12 @@
 package org.ruvale.site.input;
 
+import static org.ruvale.site.input.CsvRowHandler.MAX_RECORD_CHARS;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -36,7 +36,6 @@ public final class CsvSource implements RowSource {
 
   private static final int HEADER_SEARCH_CHARS = 1 << 16;
   private static final int HEADER_SEARCH_LINES = 30;
-  private static final int MAX_RECORD_CHARS = 1 << 18;
   private static final Splitter LINES = Splitter.onPattern("\\r\\n?|\\n");
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
@@ -46,7 +45,7 @@ public final class CsvSource implements RowSource {
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\[\\s*)?\\{");
   private static final Pattern PATIENT_ID_HEADER = Pattern.compile("(?i).*\\bpatient.?id\\b");
 
-  private final Iterator<CsvRecord> records;
+  private final Iterator<Row> records;
   private final CharMatcher separator;
   private final int titleLineCount;
   private final Row header;
@@ -54,7 +53,7 @@ public final class CsvSource implements RowSource {
   private long repeatedHeaderCount;
 
   private CsvSource(Reader reader, char separator, int titleLineCount) throws IOException {
-    this.records = createReader(reader, separator).iterator();
+    this.records = createReader(reader, separator, titleLineCount).iterator();
     this.separator = CharMatcher.is(separator);
     this.titleLineCount = titleLineCount;
     lastLine = titleLineCount;
@@ -147,18 +146,15 @@ public final class CsvSource implements RowSource {
   /** Returns a row without cells if {@code line} is empty or malformed. */
   private static Row parseLine(String line, char separator) {
     try {
-      return new Row(
-          0,
-          createReader(new StringReader(line), separator).stream()
-              .findFirst()
-              .map(CsvRecord::getFields)
-              .orElse(List.of()));
+      return createReader(new StringReader(line), separator, 0).stream()
+          .findFirst()
+          .orElse(new Row(0, List.of()));
     } catch (CsvParseException e) {
       return new Row(0, List.of());
     }
   }
 
-  private static CsvReader<CsvRecord> createReader(Reader reader, char separator) {
+  private static CsvReader<Row> createReader(Reader reader, char separator, int titleLineCount) {
     return CsvReader.builder()
         .fieldSeparator(separator)
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -166,12 +162,7 @@ public final class CsvSource implements RowSource {
         .allowUnclosedQuote(false)
         .trimWhitespacesAroundQuotes(true)
         .maxBufferSize(2 * MAX_RECORD_CHARS)
-        .build(
-            CsvRecordHandler.builder()
-                .maxFieldSize(MAX_RECORD_CHARS)
-                .maxRecordSize(MAX_RECORD_CHARS)
-                .build(),
-            reader);
+        .build(new CsvRowHandler(titleLineCount), reader);
   }
 
   @Override
@@ -197,6 +188,9 @@ public final class CsvSource implements RowSource {
    * line then has the separators of the end of a row, and its last line those of the start.
    */
   private void checkQuotedCells(Row row) {
+    if (!row.cells().hasLineBreak()) {
+      return;
+    }
     for (int index = 0; index < row.cells().size(); index++) {
       String cell = row.cells().get(index);
       if (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0) {
@@ -218,9 +212,9 @@ public final class CsvSource implements RowSource {
       if (!records.hasNext()) {
         return null;
       }
-      CsvRecord record = records.next();
-      lastLine = titleLineCount + record.getStartingLineNumber();
-      return new Row(lastLine, record.getFields());
+      Row row = records.next();
+      lastLine = row.line();
+      return row;
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } catch (CsvParseException e) {

@@ -12,7 +12,9 @@ import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.Month;
 import java.time.OffsetTime;
+import java.time.Year;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Rewrites dates as ISO 8601. It never guesses the order of day and month, or a century. */
 public final class DateParser {
+  private static final String ISO_SAMPLE = "2001-02-03";
   private static final List<DateTimeFormatter> UNAMBIGUOUS_FORMATS =
       Stream.of(
               "uuuu-M-d",
@@ -66,6 +69,9 @@ public final class DateParser {
   private final @Nullable String pattern;
   private final @Nullable ZoneId timeZone;
 
+  /** False under a pattern such as {@code yyyy-dd-MM}. */
+  private final boolean readsIsoOrder;
+
   /** Accepts the site's date format, if it has one, and the unambiguous formats. */
   public DateParser(@Nullable String pattern, @Nullable String timeZone) {
     this.pattern = pattern;
@@ -78,6 +84,30 @@ public final class DateParser {
                     .map(DateParser::createFormatter),
                 UNAMBIGUOUS_FORMATS.stream())
             .toList();
+    readsIsoOrder = convertToIso(ISO_SAMPLE, false).equals(ISO_SAMPLE);
+  }
+
+  /**
+   * Returns the date of a text that {@link #convertToIso} would return unchanged, if that date
+   * exists. Otherwise returns null.
+   */
+  public @Nullable LocalDate findIsoDate(String text) {
+    if (!readsIsoOrder
+        || text.length() != ISO_SAMPLE.length()
+        || text.charAt(4) != '-'
+        || text.charAt(7) != '-') {
+      return null;
+    }
+    int year = (int) NumericText.parseDigits(text, 0, 4);
+    int month = (int) NumericText.parseDigits(text, 5, 7);
+    int day = (int) NumericText.parseDigits(text, 8, 10);
+    return year >= 0
+            && month >= 1
+            && month <= 12
+            && day >= 1
+            && day <= Month.of(month).length(Year.isLeap(year))
+        ? LocalDate.of(year, month, day)
+        : null;
   }
 
   static void checkPattern(String pattern) {

@@ -3,6 +3,7 @@ package org.ruvale.site.input;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -61,6 +62,27 @@ public final class NumberParser {
             .getFirst()
             .setScale(ColumnEncoding.getScale(column), RoundingMode.HALF_UP)
             .toString());
+  }
+
+  /**
+   * Returns the product of 10^{@code scale} and a number such as 12 or 12.5, which has one reading
+   * and needs no rounding. Returns -1 for any other text, which {@link #parseNumber} may accept.
+   */
+  public long findPlainNumber(String text, int scale) {
+    int point = notations.getFirst() == POINT ? text.indexOf('.') : -1;
+    int fractionLength = point < 0 ? 0 : text.length() - point - 1;
+    long integer = NumericText.parseDigits(text, 0, point < 0 ? text.length() : point);
+    long fraction = point < 0 ? 0 : NumericText.parseDigits(text, point + 1, text.length());
+    // Three digits could be a group of thousands.
+    if (integer < 0
+        || fraction < 0
+        || fractionLength > scale
+        || fractionLength == 3
+        || text.length() + scale > NumericText.MAX_LONG_DIGITS) {
+      return -1;
+    }
+    return (integer * LongMath.pow(10, fractionLength) + fraction)
+        * LongMath.pow(10, scale - fractionLength);
   }
 
   private static boolean isInteger(String text) {

@@ -10,6 +10,8 @@ import java.util.regex.Pattern;
 
 /** Identifiers and codes that an export has treated as numbers. */
 public final class NumericText {
+  static final int MAX_LONG_DIGITS = 18;
+
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final CharMatcher ZERO = CharMatcher.is('0');
   private static final Pattern SCIENTIFIC_NOTATION =
@@ -31,6 +33,7 @@ public final class NumericText {
   public static String checkExact(String text) {
     checkArgument(
         text.length() < 4
+            || Character.isLetter(text.charAt(0))
             || ".,eE".indexOf(text.charAt(text.charAt(0) == '-' ? 2 : 1)) < 0
             || !SCIENTIFIC_NOTATION.matcher(text).matches(),
         "the export has rounded the value to scientific notation; export the column as text");
@@ -67,6 +70,22 @@ public final class NumericText {
     }
     Matcher matcher = HEXADECIMAL_ID.matcher(text);
     return matcher.matches() ? Optional.of(Ascii.toLowerCase(matcher.group(1))) : Optional.empty();
+  }
+
+  /** Returns the value of 1 to 18 digits, or -1 for any other range of {@code text}. */
+  static long parseDigits(String text, int start, int end) {
+    if (start >= end || end - start > MAX_LONG_DIGITS) {
+      return -1;
+    }
+    long value = 0;
+    for (int index = start; index < end; index++) {
+      char character = text.charAt(index);
+      if (character < '0' || character > '9') {
+        return -1;
+      }
+      value = 10 * value + (character - '0');
+    }
+    return value;
   }
 
   /** Returns the length of the digits before a fraction of zeros, or else that of {@code text}. */

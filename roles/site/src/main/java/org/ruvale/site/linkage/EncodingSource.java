@@ -14,12 +14,12 @@ import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.encoding.Encoder;
 import org.ruvale.encoding.EncodingSettings;
@@ -56,6 +56,14 @@ public final class EncodingSource {
   private final Cache<Long, Boolean> additionsOnlyBySequence =
       CacheBuilder.newBuilder().maximumSize(64).build();
 
+  /** Consecutive mixes take a few hundred rows each of a small site's row group. */
+  private final Cache<RowGroupReference, Identities> recentRowGroups =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(8).softValues().build();
+
+  /** A transfer alternates between size classes, and a relink runs beside the usual batches. */
+  private final Cache<EncoderInputs, WorkerPool> workerPools =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(4).softValues().build();
+
   /** The inputs of an encoding, beside the row and the keys. */
   public record Parameters(
       String site,
@@ -64,8 +72,13 @@ public final class EncodingSource {
       List<String> extraIdentifiers,
       int threadCount) {}
 
-  /** One thread's state, which is expensive to create and therefore reused within a request. */
-  private record Worker(NameCounts nameCounts, Encoder encoder, TransportCipher cipher) {}
+  private record EncoderInputs(
+      LinkageKeys.Keys keys, ByteString salt, EncodingSettings settings, NameCounts nameCounts) {}
+
+  /** One thread's state, which is expensive to create and therefore reused. */
+  private record Worker(Encoder encoder, TransportCipher cipher) {}
+
+  private record WorkerPool(Supplier<Worker> createWorker, Queue<Worker> idleWorkers) {}
 
   public EncodingSource(
       Parameters parameters,
@@ -98,17 +111,22 @@ public final class EncodingSource {
     Set<String> outdatedIds =
         recordIndex.findLaterRecordIds(
             request.getFirstRow(), request.getEndRow(), request.getLaterLinkedRowsList());
-    Queue<Worker> idleWorkers = new ConcurrentLinkedQueue<>();
     return log.listAllRowGroups(request.getFirstRow(), request.getEndRow())
         .gather(
             Gatherers.mapConcurrent(
                 parameters.threadCount(),
                 rowGroup -> {
+                  NameCounts nameCounts =
+                      Identities.selectNameCounts(
+                          getNameCounts(rowGroup.batch().getEndRow()), rowGroup.batch());
+                  WorkerPool pool =
+                      getWorkerPool(
+                          new EncoderInputs(versionKeys, request.getSalt(), settings, nameCounts));
                   Worker worker =
-                      acquireWorker(idleWorkers, rowGroup, versionKeys, settings, request);
+                      Objects.requireNonNullElseGet(pool.idleWorkers().poll(), pool.createWorker());
                   SiteCiphertextRun encoded =
                       encodeRowGroup(rowGroup, request, worker, outdatedIds);
-                  idleWorkers.add(worker);
+                  pool.idleWorkers().add(worker);
                   return encoded.toBuilder()
                       .setMaxNetworkRowCount(settings.maxRowCount())
                       .setSmallNetwork(settings.smallNetwork())
@@ -144,26 +162,21 @@ public final class EncodingSource {
         nameCountsByHorizon, horizon, () -> nameCountStore.getCounts(horizon, this::countNames));
   }
 
-  private Worker acquireWorker(
-      Queue<Worker> idleWorkers,
-      RowGroupReference rowGroup,
-      LinkageKeys.Keys versionKeys,
-      EncodingSettings settings,
-      SiteEncodingRequest request) {
-    NameCounts nameCounts =
-        Identities.selectNameCounts(getNameCounts(rowGroup.batch().getEndRow()), rowGroup.batch());
-    Worker worker = idleWorkers.poll();
-    if (worker != null && worker.nameCounts().equals(nameCounts)) {
-      return worker;
-    }
-    return new Worker(
-        nameCounts,
-        new Encoder(
-            applySalt(versionKeys.linkageKey(), request.getSalt()),
-            parameters.site(),
-            settings,
-            nameCounts),
-        new TransportCipher(versionKeys.transportKey()));
+  private WorkerPool getWorkerPool(EncoderInputs inputs) {
+    return Caches.getOrLoad(
+        workerPools,
+        inputs,
+        () -> {
+          Supplier<Encoder> encoders =
+              Encoder.createFactory(
+                  applySalt(inputs.keys().linkageKey(), inputs.salt()),
+                  parameters.site(),
+                  inputs.settings(),
+                  inputs.nameCounts());
+          return new WorkerPool(
+              () -> new Worker(encoders.get(), new TransportCipher(inputs.keys().transportKey())),
+              new ConcurrentLinkedQueue<>());
+        });
   }
 
   private static SecretBytes applySalt(SecretBytes linkageKey, ByteString salt) {
@@ -183,8 +196,8 @@ public final class EncodingSource {
       Worker worker,
       Set<String> outdatedIds) {
     long startIndex = request.getFirstRow() - rowGroup.getFirstRow();
-    long endIndex = request.getEndRow() - rowGroup.getFirstRow();
-    Identities identities = readIdentities(rowGroup, row -> row >= startIndex && row < endIndex);
+    Identities identities =
+        Caches.getOrLoad(recentRowGroups, rowGroup, () -> readIdentities(rowGroup));
     SiteCiphertextRun.Builder result =
         createTokenRowGroup(rowGroup, request, identities, outdatedIds);
     BitSet withdrawals = BitSet.valueOf(result.getWithdrawals().asReadOnlyByteBuffer());
@@ -195,8 +208,7 @@ public final class EncodingSource {
     for (int index = 0; index < result.getRowCount(); index++) {
       int row = (int) Math.max(0, startIndex) + index;
       if (!withdrawals.get(index)) {
-        Identity identity =
-            Identities.removeSharedIdentity(identities.getIdentity(row), rowGroup.batch());
+        Identity identity = identities.getEncodedIdentity(row, rowGroup.batch());
         worker.encoder().encode(identity, encoding, 0);
         worker
             .cipher()
@@ -228,34 +240,30 @@ public final class EncodingSource {
                 + ":"
                 + HexFormat.of().formatHex(request.getSalt().toByteArray())
                 + "/";
+    long[] recordKeys = recordIndex.getKeys(rowGroup);
+    SiteCiphertextRun.Builder run = SiteCiphertextRun.newBuilder();
     for (int index = 0; index < rowCount; index++) {
       int row = (int) (firstRow - rowGroup.getFirstRow()) + index;
-      if (firstRow < log.getDiscardedRowCount()
-          || outdatedIds.contains(identities.getRecordId(row))) {
+      String recordId = identities.getRecordId(row);
+      run.addOrderKeys(SiteSecrets.getOrderKey(recordKeys[row]));
+      if (firstRow < log.getDiscardedRowCount() || outdatedIds.contains(recordId)) {
         withdrawals.set(index);
         continue;
       }
       parameters
           .secrets()
           .recordTokens()
-          .hashBytes((prefix + identities.getRecordId(row)).getBytes(UTF_8))
+          .hashBytes((prefix + recordId).getBytes(UTF_8))
           .writeBytesTo(tokens, index * RECORD_TOKEN_BYTES, RECORD_TOKEN_BYTES);
       withdrawals.set(index, identities.isWithdrawal(row));
     }
-    return SiteCiphertextRun.newBuilder()
-        .setFirstRow(firstRow)
+    return run.setFirstRow(firstRow)
         .setRowCount(rowCount)
         .setAdditionsOnly(
             Caches.getOrLoad(
                 additionsOnlyBySequence,
                 rowGroup.batch().entry().getSequence(),
                 () -> hasOnlyAdditions(rowGroup.batch())))
-        .addAllOrderKeys(
-            IntStream.range(0, rowCount)
-                .mapToObj(index ->
-                    identities.getRecordId((int) (firstRow - rowGroup.getFirstRow()) + index))
-                .map(parameters.secrets()::computeOrderKey)
-                .toList())
         .setRecordTokens(UnsafeByteOperations.unsafeWrap(tokens))
         .setWithdrawals(ByteString.copyFrom(withdrawals.toByteArray()));
   }
@@ -304,14 +312,13 @@ public final class EncodingSource {
   }
 
   private List<Identity> sampleRowGroup(RowGroupReference rowGroup, BitSet rows) {
-    IntPredicate isSelected = row -> rows.get((int) rowGroup.getFirstRow() + row);
-    return IntStream.range(0, rowGroup.frame().rowCount())
-        .filter(isSelected)
-        .mapToObj(readIdentities(rowGroup, isSelected)::getIdentity)
+    int firstRow = (int) rowGroup.getFirstRow();
+    return rows.get(firstRow, (int) rowGroup.getEndRow()).stream()
+        .mapToObj(readIdentities(rowGroup)::getIdentity)
         .toList();
   }
 
-  private Identities readIdentities(RowGroupReference rowGroup, IntPredicate isSelected) {
-    return new Identities(log.readRowGroup(rowGroup), parameters.extraIdentifiers(), isSelected);
+  private Identities readIdentities(RowGroupReference rowGroup) {
+    return new Identities(log.readRowGroup(rowGroup), parameters.extraIdentifiers());
   }
 }

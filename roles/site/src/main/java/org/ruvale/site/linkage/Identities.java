@@ -1,9 +1,10 @@
 package org.ruvale.site.linkage;
 
-import java.util.ArrayList;
+import com.google.common.base.Suppliers;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.encoding.Identity;
@@ -13,8 +14,9 @@ import org.ruvale.encoding.SharedIdentityCounts;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.log.StoredBatch;
 import org.ruvale.site.segment.RowGroup;
+import org.ruvale.site.segment.TextColumn;
 
-/** The identifier columns of one row group. */
+/** The identifier columns of one row group. Thread-safe. */
 public final class Identities {
   public static final String BIRTH_DATE = "birth_date";
   public static final List<String> NAMES = List.of("given_name", "family_name");
@@ -29,32 +31,32 @@ public final class Identities {
           "city",
           "postal_code");
 
-  private final String[] recordIds;
+  private static final long[] NO_SUMMARIES = {};
+
+  private final TextColumn recordIds;
   private final long[] deleted;
-  private final List<String[]> columns;
+  private final List<TextColumn> columns;
 
-  /** Reads the selected rows only: a mix takes a few hundred rows of a small site's row group. */
-  Identities(RowGroup rowGroup, List<String> extraIdentifiers, IntPredicate isSelected) {
-    this(rowGroup, listIdentifiers(extraIdentifiers).stream(), isSelected);
-  }
+  /** The two words of each row's {@link IdentitySummary}; none before segment version 3. */
+  private final Supplier<long[]> summaries;
 
-  private Identities(RowGroup rowGroup, Stream<String> identifiers, IntPredicate isSelected) {
-    recordIds = rowGroup.readTexts(Header.RECORD_ID, isSelected);
+  Identities(RowGroup rowGroup, List<String> extraIdentifiers) {
+    recordIds = rowGroup.readTextColumn(Header.RECORD_ID);
     deleted = rowGroup.readValues(RowGroup.DELETED);
     columns =
-        identifiers
-            .map(name -> rowGroup.readTexts(RowGroup.getIdentifierColumn(name), isSelected))
+        listIdentifiers(extraIdentifiers).stream()
+            .map(name -> rowGroup.readTextColumn(RowGroup.getIdentifierColumn(name)))
             .toList();
-  }
-
-  /** Reads no identifier, so the result has no {@link #getIdentity}. */
-  static Identities readRecordIds(RowGroup rowGroup) {
-    return new Identities(rowGroup, Stream.empty(), _ -> true);
+    summaries =
+        Suppliers.memoize(() ->
+            rowGroup.hasColumn(RowGroup.IDENTITY_SUMMARY)
+                ? rowGroup.readIdentitySummaries()
+                : NO_SUMMARIES);
   }
 
   /** Returns the standard identifiers of each row. Those of a withdrawal are empty. */
   public static List<Identity> readIdentities(RowGroup rowGroup) {
-    var identities = new Identities(rowGroup, List.of(), _ -> true);
+    var identities = new Identities(rowGroup, List.of());
     return IntStream.range(0, rowGroup.getRowCount()).mapToObj(identities::getIdentity).toList();
   }
 
@@ -78,7 +80,9 @@ public final class Identities {
         cells.get(5),
         cells.get(6),
         cells.get(7),
-        cells.subList(STANDARD_IDENTIFIERS.size(), cells.size()));
+        cells.size() == STANDARD_IDENTIFIERS.size()
+            ? List.of()
+            : cells.subList(STANDARD_IDENTIFIERS.size(), cells.size()));
   }
 
   /** Returns what the encoder gets of {@code counts} for the rows of {@code batch}. */
@@ -94,13 +98,27 @@ public final class Identities {
       return identity;
     }
     IdentitySummary summary = IdentitySummary.summarizeIdentity(identity);
-    return keys.contains(IdentitySummary.getIdentityKey(summary.nameAndDate(), summary.details()))
+    return removeSharedIdentity(identity, keys, summary.nameAndDate(), summary.details());
+  }
+
+  private static Identity removeSharedIdentity(
+      Identity identity, Set<Long> keys, long nameAndDate, long details) {
+    return keys.contains(IdentitySummary.getIdentityKey(nameAndDate, details))
         ? SharedIdentityCounts.removeSharedFields(identity)
         : identity;
   }
 
+  /** As {@link #removeSharedIdentity}, but with the stored summary in place of a normalization. */
+  Identity getEncodedIdentity(int row, StoredBatch batch) {
+    Set<Long> keys = batch.segment().getSharedIdentities();
+    long[] words = keys.isEmpty() ? NO_SUMMARIES : summaries.get();
+    return words.length == 0
+        ? removeSharedIdentity(getIdentity(row), batch)
+        : removeSharedIdentity(getIdentity(row), keys, words[2 * row], words[2 * row + 1]);
+  }
+
   String getRecordId(int row) {
-    return recordIds[row];
+    return recordIds.getText(row);
   }
 
   boolean isWithdrawal(int row) {
@@ -108,8 +126,10 @@ public final class Identities {
   }
 
   Identity getIdentity(int row) {
-    List<String> cells = new ArrayList<>(columns.size());
-    columns.forEach(column -> cells.add(column[row]));
-    return createIdentity(recordIds[row], cells);
+    String[] cells = new String[columns.size()];
+    for (int index = 0; index < cells.length; index++) {
+      cells[index] = columns.get(index).getText(row);
+    }
+    return createIdentity(getRecordId(row), Arrays.asList(cells));
   }
 }

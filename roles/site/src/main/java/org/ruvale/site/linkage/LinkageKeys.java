@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
@@ -46,6 +47,11 @@ public final class LinkageKeys {
   private final OrganizationKeys organizationKeys;
   private final Supplier<NetworkConfig> network;
   private final ControlClient control;
+
+  /** Each mix asks for keys, and unwrapping them takes as long as encoding 100 rows. */
+  private volatile @Nullable UnwrappedKeys recentKeys;
+
+  private record UnwrappedKeys(ByteString ring, int version, Optional<Keys> keys) {}
 
   /** The unwrapped keys of one version. */
   record Keys(SecretBytes linkageKey, SecretBytes transportKey) {}
@@ -152,10 +158,20 @@ public final class LinkageKeys {
    * @throws StatusRuntimeException if the version has another encoder
    */
   Optional<Keys> findKeys(int version) {
-    return control
-        .getState()
-        .findRegister(REGISTER)
-        .map(LinkageKeys::parseRing)
+    ControlRegister register =
+        control.getState().findRegister(REGISTER).orElse(ControlRegister.getDefaultInstance());
+    UnwrappedKeys recent = recentKeys;
+    if (recent == null
+        || recent.version() != version
+        || !recent.ring().equals(register.getValue())) {
+      recent = new UnwrappedKeys(register.getValue(), version, unwrapVersion(register, version));
+      recentKeys = recent;
+    }
+    return recent.keys();
+  }
+
+  private Optional<Keys> unwrapVersion(ControlRegister register, int version) {
+    return Optional.of(parseRing(register))
         .filter(ring -> version >= 1 && version <= ring.getVersionsCount())
         .map(ring -> ring.getVersions(version - 1))
         .flatMap(wrapped -> {

@@ -120,6 +120,16 @@ public final class RecordIndex {
         .forEach(rowGroup -> rowGroupsByFirstRow.put(rowGroup.reference().getFirstRow(), rowGroup));
   }
 
+  /** Returns the record key of each row of {@code rowGroup}. */
+  public long[] getKeys(RowGroupReference rowGroup) {
+    IndexedRowGroup indexed = rowGroupsByFirstRow.get(rowGroup.getFirstRow());
+    if (indexed == null) {
+      indexed = indexRowGroup(rowGroup);
+      rowGroupsByFirstRow.put(rowGroup.getFirstRow(), indexed);
+    }
+    return indexed.keys();
+  }
+
   Stream<IndexedRowGroup> listRowGroups(long firstRow, long endRow) {
     indexRows(firstRow, endRow);
     return log.listRowGroups(firstRow, endRow)

@@ -35,6 +35,8 @@ public final class RowGroup {
   /** Separates the codes in the text of a codes cell. */
   public static final char CODE_SEPARATOR = '|';
 
+  private static final int COMPRESSION_LEVEL = 1;
+
   private final int rowCount;
   private final Map<String, byte[]> compressedColumns = new HashMap<>();
 
@@ -51,7 +53,7 @@ public final class RowGroup {
     ByteArrayDataOutput output = ByteStreams.newDataOutput();
     output.writeInt(rowCount);
     for (CellBuffer column : columns) {
-      byte[] compressed = Zstd.compress(column.toByteArray());
+      byte[] compressed = Zstd.compress(column.toByteArray(), COMPRESSION_LEVEL);
       output.writeInt(compressed.length);
       output.write(compressed);
     }
@@ -78,26 +80,28 @@ public final class RowGroup {
 
   /** As {@link #readTexts(String)}, with empty strings in the rows that are not selected. */
   public String[] readTexts(String name, IntPredicate isSelected) {
+    TextColumn column = readTextColumn(name);
     String[] texts = new String[rowCount];
-    Arrays.fill(texts, "");
-    readCells(
-        name,
-        (row, input) -> {
-          if (isSelected.test(row)) {
-            texts[row] = input.readString();
-          } else {
-            input.skipRawBytes(input.readRawVarint32());
-          }
-        });
+    Arrays.setAll(texts, row -> isSelected.test(row) ? column.getText(row) : "");
     return texts;
+  }
+
+  /** Returns a text column; empty cells if the batch lacks it. */
+  public TextColumn readTextColumn(String name) {
+    return new TextColumn(readEncodedCells(name), rowCount);
   }
 
   /** Returns the cells of a value column; {@link #NULL} if the batch lacks the column. */
   public long[] readValues(String name) {
     long[] values = new long[rowCount];
-    readCells(
-        name,
-        (row, input) -> values[row] = CodedInputStream.decodeZigZag64(input.readUInt64() - 1));
+    CodedInputStream input = CodedInputStream.newInstance(readEncodedCells(name));
+    try {
+      for (int row = 0; row < rowCount; row++) {
+        values[row] = CodedInputStream.decodeZigZag64(input.readUInt64() - 1);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("Column " + name + " of a segment is malformed", e);
+    }
     return values;
   }
 
@@ -109,18 +113,10 @@ public final class RowGroup {
         : Zstd.decompress(compressed, Math.toIntExact(Zstd.getFrameContentSize(compressed)));
   }
 
-  private void readCells(String name, CellReader reader) {
-    CodedInputStream input = CodedInputStream.newInstance(readEncodedCells(name));
-    try {
-      for (int row = 0; row < rowCount; row++) {
-        reader.readCell(row, input);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException("Column " + name + " of a segment is malformed", e);
-    }
-  }
-
-  private interface CellReader {
-    void readCell(int row, CodedInputStream input) throws IOException;
+  /** Returns both words of each row's {@link #IDENTITY_SUMMARY}, which the batch must have. */
+  public long[] readIdentitySummaries() {
+    long[] words = new long[2 * rowCount];
+    ByteBuffer.wrap(readEncodedCells(IDENTITY_SUMMARY)).asLongBuffer().get(words);
+    return words;
   }
 }
