@@ -186,6 +186,7 @@ public final class SiteNode implements RoleServer {
         INDEX_CHECK_INTERVAL,
         () -> {
           if (follower.isReady() && warmUp.hasChecked()) {
+            encodings.prepareNameCounts();
             ingester.indexStoredRows();
           }
         });

@@ -85,11 +85,17 @@ final class Acknowledger implements AutoCloseable {
 
     List<Optional<StoredBatches>> stored = new ArrayList<>();
     List<List<Candidate>> storedCandidates = new ArrayList<>();
+    boolean awaitsFirstLoads = mix.awaitsFirstLoads(context.sites()::isAvailable);
     boolean hasAllSites = true;
     for (int site = 0; site < sites.size(); site++) {
+      // A first load is stored while it waits for the others, which are still being uploaded.
+      List<Candidate> transferred =
+          covered.get(site).isEmpty() && awaitsFirstLoads
+              ? candidates.get(site).stream().limit(1).toList()
+              : covered.get(site);
       stored.add(
           transfers.updateTransfer(
-              backlog, generation, sites.get(site), listSequences(covered.get(site))));
+              backlog, generation, sites.get(site), listSequences(transferred)));
       Set<Long> sequences =
           Set.copyOf(stored.getLast().map(StoredBatches::sequences).orElse(List.of()));
       storedCandidates.add(

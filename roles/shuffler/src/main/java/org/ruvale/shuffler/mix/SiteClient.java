@@ -44,12 +44,6 @@ public final class SiteClient implements EncodingSource {
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(50), Duration.ofMillis(200));
   private static final Duration EXCLUSION_PERIOD = Duration.ofSeconds(5);
 
-  /**
-   * A replica with this many pending rows counts as busy. Another one first counts names and
-   * compiles the encoder, for about 5 core-s, which only the pulls of a large batch repay.
-   */
-  private static final int BUSY_ROW_COUNT = 4096;
-
   private final Supplier<NetworkConfig> network;
   private final Supplier<NetworkState> state;
   private final HealthMonitor health;
@@ -205,11 +199,12 @@ public final class SiteClient implements EncodingSource {
         .anyMatch(replica -> health.getDowntime(replica.name()).compareTo(RETRY_PERIOD) < 0);
   }
 
-  /** Equally loaded replicas keep a fixed order, so small pulls all go to the first. */
+  /**
+   * Puts the replica with the fewest pending rows first, so that a faster one gets more pulls.
+   * Equally loaded replicas keep a fixed order, so a lone pull goes to the first.
+   */
   private List<String> orderReplicasByLoad(String site) {
-    Map<String, Long> loads =
-        Maps.toMap(
-            listLiveReplicas(site), replica -> pendingRowCounts.get(replica) / BUSY_ROW_COUNT);
+    Map<String, Long> loads = Maps.toMap(listLiveReplicas(site), pendingRowCounts::get);
     return loads.entrySet().stream()
         .sorted(Map.Entry.comparingByValue())
         .map(Map.Entry::getKey)

@@ -46,6 +46,9 @@ import org.ruvale.wire.SiteLiveRowRequest;
  * larger than the records, and a key rotation needs no more than another pull.
  */
 public final class EncodingSource {
+  /** A batch of this size spans several mixes, so both replicas encode it. */
+  private static final int MIN_PREPARED_ROW_COUNT = 100_000;
+
   private final Parameters parameters;
   private final LinkageKeys keys;
   private final BatchLog log;
@@ -63,6 +66,9 @@ public final class EncodingSource {
   /** A transfer alternates between size classes, and a relink runs beside the usual batches. */
   private final Cache<EncoderInputs, WorkerPool> workerPools =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(4).softValues().build();
+
+  /** At the last {@link #prepareNameCounts}. The rows from before the start need no preparation. */
+  private long preparedRowCount = -1;
 
   /** The inputs of an encoding, beside the row and the keys. */
   public record Parameters(
@@ -132,6 +138,18 @@ public final class EncodingSource {
                       .setSmallNetwork(settings.smallNetwork())
                       .build();
                 }));
+  }
+
+  /**
+   * Counts the names after a large batch, for which its first pull would otherwise wait several
+   * seconds on each replica. One thread calls this in a loop, once the log is complete.
+   */
+  public void prepareNameCounts() {
+    long endRow = log.getRowCount();
+    if (preparedRowCount >= 0 && endRow - preparedRowCount >= MIN_PREPARED_ROW_COUNT) {
+      var _ = getNameCounts(endRow);
+    }
+    preparedRowCount = endRow;
   }
 
   /** Counts the collisions of the rows before {@code end_row}, which the log must hold. */
