@@ -5,7 +5,6 @@ import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -23,13 +22,11 @@ import java.util.stream.IntStream;
  * name adds nobody. That count saturates at the number of distinct names, so on a frequent date
  * each new pair of names is a person. Not thread-safe.
  */
-public final class BirthDateCounts {
+final class BirthDateCounts {
   /** From this many persons on a date, different persons often share one name. */
   private static final int MIN_FREQUENT_DATE_PERSONS = 32;
 
-  /** Of the last call: by date, a digest of its rows' name keys and the persons among them. */
-  private final Int2LongOpenHashMap digests = new Int2LongOpenHashMap();
-
+  private final int[][] datesByPartition = new int[DatePartitions.COUNT][0];
   private final Int2IntOpenHashMap personCounts = new Int2IntOpenHashMap();
 
   private interface NameKeyVisitor {
@@ -39,11 +36,8 @@ public final class BirthDateCounts {
   /**
    * Returns, as numbers yyyymmdd, the dates that the site enters for an unknown one. A date that
    * most persons have is a real one.
-   *
-   * @param sharedIdentities the identities whose persons differ only in their patient numbers
    */
-  public IntSet findDefaultDates(IdentitySummary.Rows rows, LongSet sharedIdentities) {
-    updatePersonCounts(rows, sharedIdentities);
+  IntSet findDefaultDates() {
     long personCount = 0;
     Map<Integer, Int2IntOpenHashMap> countsByYear = new HashMap<>();
     for (Int2IntMap.Entry entry : personCounts.int2IntEntrySet()) {
@@ -65,31 +59,23 @@ public final class BirthDateCounts {
             .mapToInt(BirthDate::toNumber));
   }
 
-  /** Counts again only the dates whose rows differ from those of the last call. */
-  private void updatePersonCounts(IdentitySummary.Rows rows, LongSet sharedIdentities) {
-    var newDigests = new Int2LongOpenHashMap(digests.size());
-    forEachNameKey(rows, sharedIdentities, newDigests::addTo);
-    Int2ObjectMap<LongArrayList> changedDates = new Int2ObjectOpenHashMap<>();
-    newDigests
-        .int2LongEntrySet()
-        .fastForEach(entry -> {
-          if (digests.get(entry.getIntKey()) != entry.getLongValue()) {
-            changedDates.put(entry.getIntKey(), new LongArrayList());
-          }
-        });
+  /**
+   * Replaces the counts of one of the {@link DatePartitions}.
+   *
+   * @param sharedIdentities the identities whose persons differ only in their patient numbers
+   */
+  void replacePartition(int partition, IdentitySummary.Rows rows, LongSet sharedIdentities) {
+    for (int date : datesByPartition[partition]) {
+      personCounts.remove(date);
+    }
+    Int2ObjectMap<LongArrayList> keysByDate = new Int2ObjectOpenHashMap<>();
     forEachNameKey(
         rows,
         sharedIdentities,
-        (date, nameKeys) -> {
-          LongArrayList keys = changedDates.get(date);
-          if (keys != null) {
-            keys.add(nameKeys);
-          }
-        });
-    personCounts.keySet().retainAll(newDigests.keySet());
-    changedDates.forEach((date, keys) -> personCounts.put(date, countPersons(keys)));
-    digests.clear();
-    digests.putAll(newDigests);
+        (date, nameKeys) ->
+            keysByDate.computeIfAbsent(date, (int _) -> new LongArrayList()).add(nameKeys));
+    keysByDate.forEach((date, keys) -> personCounts.put((int) date, countPersons(keys)));
+    datesByPartition[partition] = keysByDate.keySet().toIntArray();
   }
 
   /**

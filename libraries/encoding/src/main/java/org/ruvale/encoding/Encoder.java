@@ -46,10 +46,10 @@ public final class Encoder {
   private final LongArrayList blocks = new LongArrayList();
   private final IntArrayList blockKinds = new IntArrayList();
 
-  /** Creates an encoder that remembers only the last encoding of a frequent patient. */
+  /** Creates an encoder for few records. See {@link #createFactory} for a site's. */
   public Encoder(
       SecretBytes linkageKey, String siteName, EncodingSettings settings, NameCounts nameCounts) {
-    this(linkageKey, siteName, settings, nameCounts, new EncodingCache(1));
+    this(linkageKey, siteName, settings, nameCounts, new EncodingCache(2));
   }
 
   private Encoder(
@@ -106,8 +106,8 @@ public final class Encoder {
     writeEntries(identity, patientBlock, normalized);
     writeSortedEntries(output, offset);
     if (normalized.frequent()) {
-      byte[] encoding = Arrays.copyOfRange(output, offset, offset + getEncodingBytes());
-      cache.putEntry(patientBlock, identity, encoding, normalized.flags());
+      cache.addEntry(
+          patientBlock, identity, output, offset, offset + getEncodingBytes(), normalized.flags());
     }
     return normalized.flags();
   }

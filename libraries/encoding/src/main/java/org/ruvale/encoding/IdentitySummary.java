@@ -100,9 +100,13 @@ public record IdentitySummary(long nameAndDate, long details, int flags) {
     if ((nameAndDate & NAME_MASK) == 0 || !hasPatientId(details)) {
       return 0;
     }
+    return (nameAndDate & NAME_MASK) | getIdentityDate(nameAndDate);
+  }
+
+  /** Returns the part of {@link #getIdentity} that stands for the birth date. */
+  static int getIdentityDate(long nameAndDate) {
     BirthDate date = getTypedDate(nameAndDate);
-    int monthDay = date.isFirstOfJanuary() ? 0 : date.getUnorderedMonthDay();
-    return (nameAndDate & NAME_MASK) | date.combineYearWithMonthDay(monthDay);
+    return date.combineYearWithMonthDay(date.isFirstOfJanuary() ? 0 : date.getUnorderedMonthDay());
   }
 
   /** Returns a hash of the names and the birth date; 0 if all three are missing. */

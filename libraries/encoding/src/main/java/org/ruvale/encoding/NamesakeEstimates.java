@@ -3,11 +3,13 @@ package org.ruvale.encoding;
 import static org.ruvale.encoding.IdentitySummary.GIVEN_MASK;
 import static org.ruvale.encoding.IdentitySummary.NAME_MASK;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongCollection;
+import java.util.BitSet;
 
 /**
  * Estimates how many of a site's patients have an identity by chance, from the site's rows with
@@ -24,6 +26,11 @@ final class NamesakeEstimates {
   private final Marginal dates;
   private final Marginal givenNames;
   private final Marginal familyNamesAndDates;
+
+  /** The candidates' given names and hashed dates. Most rows have neither, and are only counted. */
+  private final BitSet givenCodes = new BitSet();
+
+  private final BitSet dateHashes = new BitSet();
   private long rowCount;
   private long datedRowCount;
 
@@ -34,16 +41,34 @@ final class NamesakeEstimates {
     dates = new Marginal(candidates, ~NAME_MASK);
     givenNames = new Marginal(candidates, GIVEN_MASK);
     familyNamesAndDates = new Marginal(candidates, ~GIVEN_MASK);
+    candidates.forEach((long identity) -> {
+      givenCodes.set(IdentitySummary.getGivenCode(identity));
+      dateHashes.set(hashDate(identity));
+    });
   }
 
-  void addRow(long identity, int patientIdHash) {
+  /** Takes the two words of an {@link IdentitySummary}, and ignores a row without an identity. */
+  void addRow(long nameAndDate, long details) {
+    long identity = IdentitySummary.getIdentity(nameAndDate, details);
+    if (identity == 0) {
+      return;
+    }
     rowCount++;
     datedRowCount += IdentitySummary.hasBirthYear(identity) ? 1 : 0;
-    identities.addRow(identity, patientIdHash);
-    names.addRow(identity, patientIdHash);
-    givenNames.addRow(identity, patientIdHash);
-    dates.addRow(identity);
-    familyNamesAndDates.addRow(identity);
+    if (givenCodes.get(IdentitySummary.getGivenCode(identity))) {
+      int patientIdHash = IdentitySummary.getPatientHash(details);
+      identities.addRow(identity, patientIdHash);
+      names.addRow(identity, patientIdHash);
+      givenNames.addRow(identity, patientIdHash);
+    }
+    if (dateHashes.get(hashDate(identity))) {
+      dates.addRow(identity);
+      familyNamesAndDates.addRow(identity);
+    }
+  }
+
+  private static int hashDate(long identity) {
+    return (char) HashCommon.mix(identity & ~NAME_MASK);
   }
 
   long getRowCount() {

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -87,15 +88,18 @@ public final class SharedIdentityCounts {
    *
    * @param maxRowCount an upper bound of the number of {@code rows}
    */
-  public static LongSet findSharedIdentities(IdentitySummary.Rows rows, int maxRowCount) {
-    Long2ObjectMap<LongArrayList> groups = findCandidates(rows, maxRowCount);
-    groups.values().removeIf(group -> countPatientIds(group) < MIN_PATIENT_IDS);
+  static LongSet findSharedIdentities(IdentitySummary.Rows rows, int maxRowCount) {
+    return selectSharedIdentities(findCandidates(rows, maxRowCount), rows);
+  }
+
+  /** Takes the {@link #findCandidates} of all {@code rows}. */
+  static LongSet selectSharedIdentities(
+      Long2ObjectMap<LongArrayList> groups, IdentitySummary.Rows rows) {
     if (groups.isEmpty()) {
       return LongSet.of();
     }
     var estimates = new NamesakeEstimates(groups.keySet());
-    forEachIdentity(
-        rows, (identity, details) -> estimates.addRow(identity, getPatientHash(details)));
+    rows.forEachRow(estimates::addRow);
     boolean hasBirthYears = estimates.hasMostlyBirthYears();
     Supplier<Boolean> numbersEachVisit =
         Suppliers.memoize(() -> numbersEachVisit(rows, estimates.getRowCount()));
@@ -113,9 +117,11 @@ public final class SharedIdentityCounts {
     return sharedKeys;
   }
 
-  /** Groups the rows of at least those identities that have {@link #MIN_PATIENT_IDS}. */
-  private static Long2ObjectMap<LongArrayList> findCandidates(
-      IdentitySummary.Rows rows, int maxRowCount) {
+  /** Groups the rows of the identities that have {@link #MIN_PATIENT_IDS}. */
+  static Long2ObjectMap<LongArrayList> findCandidates(IdentitySummary.Rows rows, int maxRowCount) {
+    if (maxRowCount < MIN_PATIENT_IDS) {
+      return Long2ObjectMaps.emptyMap();
+    }
     // Each bucket has a bit for the hash of each of its patient numbers.
     long[] sketches = new long[HashCommon.nextPowerOfTwo(1 + maxRowCount / ROWS_PER_BUCKET)];
     int mask = sketches.length - 1;
@@ -129,7 +135,10 @@ public final class SharedIdentityCounts {
         fullBuckets.set(bucket);
       }
     }
-    return groupRows(rows, identity -> fullBuckets.get((int) HashCommon.mix(identity) & mask));
+    Long2ObjectMap<LongArrayList> groups =
+        groupRows(rows, identity -> fullBuckets.get((int) HashCommon.mix(identity) & mask));
+    groups.values().removeIf(group -> countPatientIds(group) < MIN_PATIENT_IDS);
+    return groups;
   }
 
   private static boolean numbersEachVisit(IdentitySummary.Rows rows, long rowCount) {

@@ -3,7 +3,6 @@ package org.ruvale.encoding;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +15,7 @@ class BirthDateCountsTest {
   private static final LocalDate DEFAULT_DATE = LocalDate.of(1955, 5, 5);
 
   private final Random random = new Random(1);
-  private final BirthDateCounts counts = new BirthDateCounts();
+  private final DefaultIdentifiers defaults = new DefaultIdentifiers();
   private final List<IdentitySummary> rows = new ArrayList<>();
 
   /** 100 persons for each date is the density of a site with 3 million persons. */
@@ -58,7 +57,7 @@ class BirthDateCountsTest {
   }
 
   private Set<Integer> findDefaultDates() {
-    return counts.findDefaultDates(IdentitySummary.toRows(rows), LongSet.of());
+    return defaults.findDefaults(IdentitySummary.toRows(rows)).birthDates();
   }
 
   private static List<LocalDate> listDatesOfYear() {

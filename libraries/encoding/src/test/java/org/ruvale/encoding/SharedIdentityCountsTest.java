@@ -21,6 +21,7 @@ class SharedIdentityCountsTest {
   private static final List<String> FAMILY_NAMES = List.of("Smith", "Nguyen", "Brown", "Garcia");
 
   private final SplittableRandom random = new SplittableRandom(1);
+  private final DefaultIdentifiers defaults = new DefaultIdentifiers();
   private final List<IdentitySummary> rows = new ArrayList<>();
 
   /**
@@ -96,6 +97,11 @@ class SharedIdentityCountsTest {
   }
 
   private Set<Long> findSharedIdentities() {
-    return SharedIdentityCounts.findSharedIdentities(IdentitySummary.toRows(rows), rows.size());
+    Set<Long> keys =
+        SharedIdentityCounts.findSharedIdentities(IdentitySummary.toRows(rows), rows.size());
+    assertThat(defaults.findDefaults(IdentitySummary.toRows(rows)).sharedIdentities())
+        .as("the result of the changed partitions")
+        .isEqualTo(keys);
+    return keys;
   }
 }

@@ -39,7 +39,6 @@ import org.ruvale.site.audit.AuditApi;
 import org.ruvale.site.audit.AuditLog;
 import org.ruvale.site.audit.ShareAuthorizer;
 import org.ruvale.site.http.SiteApi;
-import org.ruvale.site.ingest.BatchCommitter;
 import org.ruvale.site.ingest.Ingester;
 import org.ruvale.site.ingest.RecordSchema;
 import org.ruvale.site.input.InputFormat;
@@ -190,6 +189,7 @@ public final class SiteNode implements RoleServer {
             ingester.indexStoredRows();
           }
         });
+    tasks.startTask("evict-encoders", INDEX_CHECK_INTERVAL, encodings::evictIdleEntries);
     tasks.startTask("mark-initialized", MARKER_CHECK_INTERVAL, this::synchronizeMarker);
     tasks.startTask("distribute-keys", Duration.ZERO, this::distributeKeys);
     tasks.startTask(
@@ -374,9 +374,7 @@ public final class SiteNode implements RoleServer {
             store.getLocalStore(),
             directory.getSegmentDirectory(),
             settings.threadCount());
-    var committer =
-        new BatchCommitter(environment, store, control, log, recordIndex, follower, peerCheck);
-    return new Ingester(environment, control, committer);
+    return new Ingester(environment, store, control, log, recordIndex, follower, peerCheck);
   }
 
   private EncodingSettings createEncodingSettings(LinkageSettings linkage) {

@@ -2,16 +2,16 @@ package org.ruvale.site.ingest;
 
 import com.google.common.collect.Streams;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.ruvale.encoding.BirthDateCounts;
-import org.ruvale.encoding.IdentitySummary;
-import org.ruvale.encoding.SharedIdentityCounts;
+import org.jspecify.annotations.Nullable;
+import org.ruvale.encoding.DefaultIdentifiers;
+import org.ruvale.encoding.DefaultIdentifiers.Defaults;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.LiveRows;
 import org.ruvale.site.log.RecordIndex;
@@ -27,7 +27,12 @@ final class BirthDateIndex {
   private final BatchLog log;
   private final RecordIndex index;
   private final IdentityIndex identityIndex;
-  private final BirthDateCounts birthDateCounts = new BirthDateCounts();
+  private final DefaultIdentifiers defaultIdentifiers = new DefaultIdentifiers();
+
+  /** By a row group's first row, under {@link #comparedDefaults}, which a batch rarely changes. */
+  private final Map<Long, OutdatedRows> outdatedRowsByGroup = new HashMap<>();
+
+  private @Nullable Defaults comparedDefaults;
 
   /** The rows that a later one of the first {@link #coveredRowCount} rows replaces. */
   private BitSet replacedRows = new BitSet();
@@ -37,6 +42,13 @@ final class BirthDateIndex {
   /** A stored row group, and which of its rows are live after the batch. */
   private record StoredGroup(
       IndexedRowGroup indexed, IdentityIndex.Entry identities, BitSet liveRows) {}
+
+  /**
+   * The rows of a group, live or not, that were stored under other defaults.
+   *
+   * @param all those with another age or identity
+   */
+  private record OutdatedRows(BitSet withOtherAge, BitSet all) {}
 
   BirthDateIndex(BatchLog log, RecordIndex index, IdentityIndex identityIndex) {
     this.log = log;
@@ -51,34 +63,51 @@ final class BirthDateIndex {
     boolean hasOnlyWithdrawals =
         IntStream.range(0, fileRows.getRowCount())
             .allMatch(row -> fileRows.getRow(row).isWithdrawal());
-    List<StoredGroup> groups = hasOnlyWithdrawals ? List.of() : listStoredGroups(fileRows, endRow);
     Set<Long> previousKeys =
         endRow == 0 ? Set.of() : log.getBatchOfRow(endRow - 1).segment().getSharedIdentities();
-    IdentitySummary.Rows liveRows =
-        visitor -> {
+    return hasOnlyWithdrawals
+        ? new DefaultBirthDates(
+            batch, IntSet.of(), new SharedIdentityChange(previousKeys, previousKeys), List.of())
+        : evaluateBatch(batch, endRow, previousKeys);
+  }
+
+  private synchronized DefaultBirthDates evaluateBatch(
+      ParsedBatch batch, long endRow, Set<Long> previousKeys) {
+    List<StoredGroup> groups = listStoredGroups(batch.rows(), endRow);
+    Defaults defaults =
+        defaultIdentifiers.findDefaults(visitor -> {
           groups.forEach(group -> group.identities().rows().forEachRow(group.liveRows(), visitor));
-          fileRows.getIdentities().forEachRow(visitor);
-        };
-    LongSet keys =
-        hasOnlyWithdrawals
-            ? new LongOpenHashSet(previousKeys)
-            : SharedIdentityCounts.findSharedIdentities(
-                liveRows, Math.toIntExact(endRow + fileRows.getRowCount()));
-    IntSet dates = hasOnlyWithdrawals ? IntSet.of() : findDefaultDates(liveRows, keys);
-    var identities = new SharedIdentityChange(previousKeys, keys);
+          batch.rows().getIdentities().forEachRow(visitor);
+        });
+    if (!defaults.equals(comparedDefaults)) {
+      comparedDefaults = defaults;
+      outdatedRowsByGroup.clear();
+    }
+    var identities = new SharedIdentityChange(previousKeys, defaults.sharedIdentities());
     List<AgeCorrection> corrections = new ArrayList<>();
     for (StoredGroup group : groups) {
-      corrections.addAll(listCorrections(group, dates, identities, batch.schema()));
+      OutdatedRows outdated =
+          outdatedRowsByGroup.computeIfAbsent(
+              group.indexed().reference().getFirstRow(),
+              _ -> findOutdatedRows(group, defaults.birthDates(), identities));
+      BitSet copiedRows = (BitSet) outdated.all().clone();
+      copiedRows.and(group.liveRows());
+      if (!copiedRows.isEmpty()) {
+        corrections.addAll(
+            AgeCorrection.createCorrections(
+                log,
+                group.indexed(),
+                group.identities().rows(),
+                copiedRows,
+                outdated.withOtherAge(),
+                batch.schema()));
+      }
     }
-    return new DefaultBirthDates(batch, dates, identities, corrections);
+    return new DefaultBirthDates(batch, defaults.birthDates(), identities, corrections);
   }
 
-  private synchronized IntSet findDefaultDates(IdentitySummary.Rows rows, LongSet sharedKeys) {
-    return birthDateCounts.findDefaultDates(rows, sharedKeys);
-  }
-
-  private List<AgeCorrection> listCorrections(
-      StoredGroup group, IntSet dates, SharedIdentityChange identities, RecordSchema schema) {
+  private static OutdatedRows findOutdatedRows(
+      StoredGroup group, IntSet dates, SharedIdentityChange identities) {
     IdentityRows rows = group.identities().rows();
     StoredBatch storedBatch = group.indexed().reference().batch();
     boolean hasOtherKeys = !storedBatch.segment().getSharedIdentities().equals(identities.keys());
@@ -95,17 +124,13 @@ final class BirthDateIndex {
       }
     }
     copiedRows.or(outdatedRows);
-    copiedRows.and(group.liveRows());
-    return copiedRows.isEmpty()
-        ? List.of()
-        : AgeCorrection.createCorrections(
-            log, group.indexed(), rows, copiedRows, outdatedRows, schema);
+    return new OutdatedRows(outdatedRows, copiedRows);
   }
 
-  private synchronized List<StoredGroup> listStoredGroups(SortedRows fileRows, long endRow) {
+  private List<StoredGroup> listStoredGroups(SortedRows fileRows, long endRow) {
     BitSet replaced = findReplacedRows(endRow);
     return Streams.zip(
-            index.findRowGroups(0, endRow, _ -> true),
+            index.listRowGroups(0, endRow),
             identityIndex.listEntries(endRow).stream(),
             (group, identities) ->
                 new StoredGroup(group, identities, findLiveRows(group, replaced, fileRows)))
@@ -117,11 +142,7 @@ final class BirthDateIndex {
     long[] keys = group.keys();
     BitSet liveRows = replaced.get(firstRow, firstRow + keys.length);
     liveRows.flip(0, keys.length);
-    for (int row = 0; row < keys.length; row++) {
-      if (fileRows.containsKey(keys[row])) {
-        liveRows.clear(row);
-      }
-    }
+    liveRows.andNot(group.findRows(fileRows.getKeys()));
     return liveRows;
   }
 

@@ -21,10 +21,15 @@ import org.ruvale.controlclient.EpochSchedule;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.error.RefusedException;
 import org.ruvale.node.Failpoints;
+import org.ruvale.site.PeerHistoryCheck;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.ingest.BatchCommitter.Outcome;
 import org.ruvale.site.input.InputFormat;
+import org.ruvale.site.log.BatchLog;
+import org.ruvale.site.log.LogFollower;
+import org.ruvale.site.log.RecordIndex;
 import org.ruvale.storage.FileStore;
+import org.ruvale.storage.ReplicatedStore;
 import org.ruvale.trace.Trace;
 import org.ruvale.wire.ControlBatch;
 
@@ -32,7 +37,10 @@ import org.ruvale.wire.ControlBatch;
 public final class Ingester {
   private final Environment environment;
   private final ControlClient control;
+  private final ChangeFinder changeFinder;
+  private final UploadHistory history;
   private final BatchCommitter committer;
+  private final LostBatches lostBatches;
   private final UploadReader reader;
   private final AtomicInteger uploadCount = new AtomicInteger();
 
@@ -51,16 +59,27 @@ public final class Ingester {
       Path spoolDirectory,
       int threadCount) {}
 
-  public Ingester(Environment environment, ControlClient control, BatchCommitter committer) {
+  public Ingester(
+      Environment environment,
+      ReplicatedStore store,
+      ControlClient control,
+      BatchLog log,
+      RecordIndex index,
+      LogFollower follower,
+      PeerHistoryCheck peerCheck) {
     this.environment = environment;
     this.control = control;
-    this.committer = committer;
+    var replica = new Replica(environment, store, control, log, follower);
+    changeFinder = new ChangeFinder(replica, index);
+    history = new UploadHistory(replica, changeFinder);
+    committer = new BatchCommitter(replica, index, changeFinder, history, peerCheck);
+    lostBatches = new LostBatches(replica, changeFinder, history, peerCheck);
     reader = new UploadReader(environment);
   }
 
   /** Reads new stored rows into the indexes that uploads need. One thread calls this in a loop. */
   public void indexStoredRows() throws InterruptedException {
-    committer.indexStoredRows();
+    changeFinder.indexStoredRows();
   }
 
   /** Validates a file and stores nothing. */
@@ -111,7 +130,7 @@ public final class Ingester {
 
   /** Returns whether a committed batch's segment is neither on this replica nor on a live peer. */
   public boolean hasMissingBatch() {
-    return committer.hasMissingBatch();
+    return lostBatches.hasMissingBatch();
   }
 
   /** Commits a file as all the site's records, if the segment of {@code lostBatchId} is lost. */
@@ -128,10 +147,10 @@ public final class Ingester {
             null,
             BatchProgress.VALID,
             false,
-            committer.previewReplacement(parsed.batch(), lostBatchId));
+            lostBatches.previewReplacement(parsed.batch(), lostBatchId));
       }
       return awaitOutcome(
-          committer.replaceRecords(parsed.batch(), parsed.digest(), lostBatchId),
+          lostBatches.replaceRecords(parsed.batch(), parsed.digest(), lostBatchId),
           Duration.ZERO,
           false);
     }
@@ -143,7 +162,7 @@ public final class Ingester {
       throws IOException, InterruptedException {
     try (UploadReader.Upload parsed = reader.readUpload(upload, format, rejectedRows)) {
       return awaitOutcome(
-          committer.recreateBatch(parsed.batch(), parsed.digest()), Duration.ZERO, false);
+          lostBatches.recreateBatch(parsed.batch(), parsed.digest()), Duration.ZERO, false);
     }
   }
 
@@ -152,8 +171,8 @@ public final class Ingester {
    * acknowledgement.
    */
   public BatchReceipt getReceipt(String batchId, Duration timeout) {
-    committer.checkNotDiscarded(batchId);
-    Outcome outcome = committer.findOutcome(batchId, false).orElseThrow(Ingester::createNotFound);
+    history.checkNotDiscarded(batchId);
+    Outcome outcome = history.findOutcome(batchId, false).orElseThrow(Ingester::createNotFound);
     return awaitOutcome(outcome, timeout, isDeferred(outcome, control.getState()));
   }
 

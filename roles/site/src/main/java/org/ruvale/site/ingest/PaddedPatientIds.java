@@ -47,7 +47,7 @@ final class PaddedPatientIds {
     }
     var errors = new BatchStatistics();
     BitSet liveRows = index.findLiveRows(endRow);
-    for (IndexedRowGroup group : index.findRowGroups(0, endRow, _ -> true).toList()) {
+    for (IndexedRowGroup group : index.listRowGroups(0, endRow).toList()) {
       List<Identity> identities = readIfPadded(log.readRowGroup(group.reference()));
       for (int row = 0; row < identities.size(); row++) {
         Identity identity = identities.get(row);

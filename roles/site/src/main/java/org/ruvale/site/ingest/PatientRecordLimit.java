@@ -2,13 +2,17 @@ package org.ruvale.site.ingest;
 
 import static org.ruvale.linkage.EncodingLayout.MAX_SITE_PATIENT_RECORDS;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.ruvale.encoding.DataQualityFlag;
 import org.ruvale.encoding.Encoder;
@@ -19,7 +23,6 @@ import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.log.RecordIndex.IndexedRowGroup;
-import org.ruvale.site.log.RowGroupReference;
 
 /**
  * Rejects a batch after which one patient would have more live records than one site may give a
@@ -86,10 +89,10 @@ final class PatientRecordLimit {
     identityIndex.listEntries(endRow).forEach(entry -> entry.rows().forEachRow(countRow));
     rows.getIdentities().forEachRow(countRow);
     bucketCounts[ANONYMOUS_BUCKET] = 0;
-    Map<PatientKey, PatientCount> patients =
-        countBatchRows(rows, bucket -> bucketCounts[bucket] > MAX_SITE_PATIENT_RECORDS);
+    IntPredicate isBucketSelected = bucket -> bucketCounts[bucket] > MAX_SITE_PATIENT_RECORDS;
+    Map<PatientKey, PatientCount> patients = countBatchRows(rows, isBucketSelected);
     if (!patients.isEmpty()) {
-      countLiveRows(rows, endRow, patients);
+      countLiveRows(rows, endRow, isBucketSelected, patients);
       patients.forEach(PatientRecordLimit::checkPatient);
     }
   }
@@ -134,13 +137,23 @@ final class PatientRecordLimit {
     return patients;
   }
 
-  private void countLiveRows(SortedRows rows, long endRow, Map<PatientKey, PatientCount> patients) {
+  /** Reads the identifiers of the rows in the selected buckets only. */
+  private void countLiveRows(
+      SortedRows rows,
+      long endRow,
+      IntPredicate isBucketSelected,
+      Map<PatientKey, PatientCount> patients) {
     BitSet liveRows = index.findLiveRows(endRow);
-    for (IndexedRowGroup group : index.findRowGroups(0, endRow, _ -> true).toList()) {
-      List<Identity> identities = readIdentities(group.reference());
-      for (int row = 0; row < identities.size(); row++) {
-        if (liveRows.get((int) group.reference().getFirstRow() + row)) {
-          Identity identity = identities.get(row);
+    Iterator<IdentityIndex.Entry> entries = identityIndex.listEntries(endRow).iterator();
+    for (IndexedRowGroup group : index.listRowGroups(0, endRow).toList()) {
+      IdentityRows summaries = entries.next().rows();
+      Supplier<IntFunction<Identity>> identities =
+          Suppliers.memoize(() -> Identities.openIdentities(log.readRowGroup(group.reference())));
+      for (int row = 0; row < summaries.getRowCount(); row++) {
+        if (liveRows.get((int) group.reference().getFirstRow() + row)
+            && (isBucketSelected.test(getPatientIdBucket(summaries.getDetails(row)))
+                || isBucketSelected.test(getNameBucket(summaries.getNameAndDate(row))))) {
+          Identity identity = identities.get().apply(row);
           for (PatientKey key : streamKeys(identity).toList()) {
             PatientCount patient = patients.get(key);
             if (patient != null) {
@@ -197,9 +210,5 @@ final class PatientRecordLimit {
 
   private static List<String> listNameAndBirthDate(Identity identity) {
     return List.of(identity.givenName(), identity.familyName(), identity.birthDate());
-  }
-
-  private List<Identity> readIdentities(RowGroupReference reference) {
-    return Identities.readIdentities(log.readRowGroup(reference));
   }
 }

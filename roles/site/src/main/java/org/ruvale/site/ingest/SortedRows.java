@@ -122,6 +122,7 @@ final class SortedRows implements Closeable {
     }
     replacedCount = (long) keys.size() - keptCount;
     keys.size(keptCount);
+    keys.trim();
   }
 
   int getRowCount() {
@@ -146,6 +147,11 @@ final class SortedRows implements Closeable {
 
   long getIdentifierHashes(int index) {
     return identifierHashes.getLong(index);
+  }
+
+  /** Returns the key of each row, which the caller must not change. */
+  long[] getKeys() {
+    return keys.elements();
   }
 
   long getKey(int index) {

@@ -22,6 +22,7 @@ import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.log.RecordIndex.IndexedRowGroup;
 import org.ruvale.site.segment.CellBuffer;
 import org.ruvale.site.segment.RowGroup;
+import org.ruvale.site.segment.TextColumn;
 
 /**
  * How the last stored row of each record of a batch compares with the batch's row. Record keys only
@@ -108,7 +109,7 @@ final class StoredVersions {
     versions = new Version[rows.getRowCount()];
     Arrays.fill(versions, Version.ABSENT);
     index
-        .findRowGroups(0, endRow, rows::containsKey)
+        .findRowGroups(0, endRow, rows.getKeys())
         .gather(
             Gatherers.mapConcurrent(
                 threadCount,
@@ -171,14 +172,18 @@ final class StoredVersions {
 
   private List<Pair> compareRowGroup(IndexedRowGroup indexed, RowGroup rowGroup) {
     long[] keys = indexed.keys();
-    String[] storedIds = rowGroup.readTexts(Header.RECORD_ID, row -> rows.containsKey(keys[row]));
+    TextColumn storedIds = rowGroup.readTextColumn(Header.RECORD_ID);
     List<Pair> pairs = new ArrayList<>();
-    for (int row = 0; row < keys.length; row++) {
+    for (int row : indexed.findRows(rows.getKeys()).stream().toArray()) {
       int first = rows.findKey(keys[row]);
-      for (int index = first; first >= 0 && index < rows.getKeyEnd(first); index++) {
+      for (int index = first; index < rows.getKeyEnd(first); index++) {
         pairs.add(
             new Pair(
-                row, index, rows.getRow(index), storedIds[row], indexed.withdrawals().get(row)));
+                row,
+                index,
+                rows.getRow(index),
+                storedIds.getText(row),
+                indexed.withdrawals().get(row)));
       }
     }
     for (StoredColumn column : columns.subList(1, columns.size() - 1)) {

@@ -11,6 +11,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -49,6 +50,9 @@ public final class EncodingSource {
   /** A batch of this size spans several mixes, so both replicas encode it. */
   private static final int MIN_PREPARED_ROW_COUNT = 100_000;
 
+  /** Longer than any pause between the pulls of one batch. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(15);
+
   private final Parameters parameters;
   private final LinkageKeys keys;
   private final BatchLog log;
@@ -61,11 +65,19 @@ public final class EncodingSource {
 
   /** Consecutive mixes take a few hundred rows each of a small site's row group. */
   private final Cache<RowGroupReference, Identities> recentRowGroups =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(8).softValues().build();
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(8)
+          .expireAfterAccess(MAX_IDLE_TIME)
+          .build();
 
   /** A transfer alternates between size classes, and a relink runs beside the usual batches. */
   private final Cache<EncoderInputs, WorkerPool> workerPools =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(4).softValues().build();
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(4)
+          .expireAfterAccess(MAX_IDLE_TIME)
+          .build();
 
   /** At the last {@link #prepareNameCounts}. The rows from before the start need no preparation. */
   private long preparedRowCount = -1;
@@ -150,6 +162,12 @@ public final class EncodingSource {
       var _ = getNameCounts(endRow);
     }
     preparedRowCount = endRow;
+  }
+
+  /** Frees the encoders and row groups that no recent pull has used. */
+  public void evictIdleEntries() {
+    workerPools.cleanUp();
+    recentRowGroups.cleanUp();
   }
 
   /** Counts the collisions of the rows before {@code end_row}, which the log must hold. */

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,10 +55,14 @@ public final class Identities {
                 : NO_SUMMARIES);
   }
 
+  /** Returns the standard identifiers by row, for a caller that needs few of them. */
+  public static IntFunction<Identity> openIdentities(RowGroup rowGroup) {
+    return new Identities(rowGroup, List.of())::getIdentity;
+  }
+
   /** Returns the standard identifiers of each row. Those of a withdrawal are empty. */
   public static List<Identity> readIdentities(RowGroup rowGroup) {
-    var identities = new Identities(rowGroup, List.of());
-    return IntStream.range(0, rowGroup.getRowCount()).mapToObj(identities::getIdentity).toList();
+    return IntStream.range(0, rowGroup.getRowCount()).mapToObj(openIdentities(rowGroup)).toList();
   }
 
   public static List<String> listIdentifiers(List<String> extraIdentifiers) {

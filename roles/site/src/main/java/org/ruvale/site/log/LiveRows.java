@@ -1,5 +1,6 @@
 package org.ruvale.site.log;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import org.ruvale.controlclient.LiveRowDigest;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.log.RecordIndex.IndexedRowGroup;
+import org.ruvale.site.segment.TextColumn;
 import org.ruvale.wire.ControlBatch;
 import org.ruvale.wire.SiteLiveRowRequest;
 
@@ -25,9 +27,6 @@ import org.ruvale.wire.SiteLiveRowRequest;
 public record LiveRows(BatchLog log, RecordIndex index) {
   /** Bounds the record ids in memory. */
   private static final int MAX_KEYS_PER_PASS = 1 << 19;
-
-  /** A filter of 128 KB, which stays in the processor's cache. */
-  private static final int FILTER_BITS = 20;
 
   /**
    * Returns the digest after a batch whose segment is stored.
@@ -108,23 +107,22 @@ public record LiveRows(BatchLog log, RecordIndex index) {
       long coveredRowCount,
       LongPredicate isIncludedRow,
       LongConsumer consumer) {
-    LongSet keys = findRepeatedKeys(covered, added);
-    int passCount = Math.ceilDiv(keys.size(), MAX_KEYS_PER_PASS);
-    for (int pass = 0; pass < passCount; pass++) {
-      int remainder = pass;
+    long[] keys = findRepeatedKeys(covered, added);
+    for (int start = 0; start < keys.length; start += MAX_KEYS_PER_PASS) {
       visitSelectedRows(
           Stream.concat(covered.stream(), added.stream()).toList(),
           coveredRowCount,
           isIncludedRow,
-          key -> Math.floorMod(key, passCount) == remainder && keys.contains(key),
+          Arrays.copyOfRange(keys, start, Math.min(keys.length, start + MAX_KEYS_PER_PASS)),
           consumer);
     }
   }
 
-  /** Returns the keys of {@code added} that more than one row has. */
-  private static LongSet findRepeatedKeys(
+  /** Returns the keys of {@code added} that more than one row has, in ascending order. */
+  private static long[] findRepeatedKeys(
       List<IndexedRowGroup> covered, List<IndexedRowGroup> added) {
-    long[] addedKeys = added.stream().flatMapToLong(group -> Arrays.stream(group.keys())).toArray();
+    long[] addedKeys =
+        Longs.concat(added.stream().map(IndexedRowGroup::keys).toArray(long[][]::new));
     Arrays.parallelSort(addedKeys);
     LongSet keys = new LongOpenHashSet();
     for (int index = 1; index < addedKeys.length; index++) {
@@ -132,45 +130,38 @@ public record LiveRows(BatchLog log, RecordIndex index) {
         keys.add(addedKeys[index]);
       }
     }
-    // Keys are uniform, and most stored ones miss this filter of a small batch.
-    var prefixes = new BitSet();
-    for (long key : addedKeys) {
-      prefixes.set((int) (key >>> (Long.SIZE - FILTER_BITS)));
-    }
     for (IndexedRowGroup group : covered) {
-      for (long key : group.keys()) {
-        if (prefixes.get((int) (key >>> (Long.SIZE - FILTER_BITS)))
-            && Arrays.binarySearch(addedKeys, key) >= 0) {
-          keys.add(key);
-        }
-      }
+      group.findRows(addedKeys).stream().forEach(row -> keys.add(group.keys()[row]));
     }
-    return keys;
+    long[] sortedKeys = keys.toLongArray();
+    Arrays.sort(sortedKeys);
+    return sortedKeys;
   }
 
-  /** Passes the selected rows that a row from {@code firstAddedRow} on replaces. */
+  /**
+   * Passes the rows with one of {@code sortedKeys} that a row from {@code firstAddedRow} on
+   * replaces.
+   */
   private void visitSelectedRows(
       List<IndexedRowGroup> groups,
       long firstAddedRow,
       LongPredicate isIncludedRow,
-      LongPredicate isSelected,
+      long[] sortedKeys,
       LongConsumer consumer) {
     Map<String, Long> liveRowsByRecordId = new HashMap<>();
     for (IndexedRowGroup group : groups) {
-      long[] keys = group.keys();
-      if (!group.hasKey(isSelected)) {
+      BitSet rows = group.findRows(sortedKeys);
+      if (rows.isEmpty()) {
         continue;
       }
-      String[] recordIds =
-          log.readRowGroup(group.reference())
-              .readTexts(Header.RECORD_ID, row -> isSelected.test(keys[row]));
-      for (int row = 0; row < keys.length; row++) {
+      TextColumn recordIds = log.readRowGroup(group.reference()).readTextColumn(Header.RECORD_ID);
+      for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
         long logRow = group.reference().getFirstRow() + row;
-        if (isSelected.test(keys[row]) && isIncludedRow.test(logRow)) {
+        if (isIncludedRow.test(logRow)) {
           Long replacedRow =
               group.withdrawals().get(row)
-                  ? liveRowsByRecordId.remove(recordIds[row])
-                  : liveRowsByRecordId.put(recordIds[row], logRow);
+                  ? liveRowsByRecordId.remove(recordIds.getText(row))
+                  : liveRowsByRecordId.put(recordIds.getText(row), logRow);
           if (replacedRow != null && logRow >= firstAddedRow) {
             consumer.accept(replacedRow);
           }

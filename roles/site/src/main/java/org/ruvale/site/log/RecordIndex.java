@@ -1,7 +1,6 @@
 package org.ruvale.site.log;
 
 import com.google.common.base.Ascii;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -33,20 +31,45 @@ public final class RecordIndex {
    * A row group with the key of each of its rows, and its withdrawals and age corrections.
    *
    * @param spellings two bits for each row, which distinguish the spellings of a hexadecimal id
+   * @param isSorted whether the keys ascend, which those of an earlier release need not
    */
   public record IndexedRowGroup(
       RowGroupReference reference,
       long[] keys,
       BitSet withdrawals,
       BitSet ageCorrections,
-      BitSet spellings) {
-    boolean hasKey(LongPredicate isSelected) {
-      for (long key : keys) {
-        if (isSelected.test(key)) {
-          return true;
+      BitSet spellings,
+      boolean isSorted) {
+    /** Returns the rows with one of {@code sortedKeys}, in time that follows the fewer keys. */
+    public BitSet findRows(long[] sortedKeys) {
+      var rows = new BitSet();
+      int start = isSorted ? findFirstIndex(sortedKeys, keys[0]) : 0;
+      int limit = start + keys.length;
+      if (isSorted && (limit >= sortedKeys.length || sortedKeys[limit] > keys[keys.length - 1])) {
+        for (int index = start;
+            index < sortedKeys.length && sortedKeys[index] <= keys[keys.length - 1];
+            index++) {
+          for (int row = findFirstIndex(keys, sortedKeys[index]);
+              row < keys.length && keys[row] == sortedKeys[index];
+              row++) {
+            rows.set(row);
+          }
         }
+        return rows;
       }
-      return false;
+      for (int row = 0; row < keys.length; row++) {
+        rows.set(row, Arrays.binarySearch(sortedKeys, keys[row]) >= 0);
+      }
+      return rows;
+    }
+
+    /** Returns the index of the first element that is at least {@code key}. */
+    private static int findFirstIndex(long[] sorted, long key) {
+      int index = Arrays.binarySearch(sorted, key);
+      while (index > 0 && sorted[index - 1] == key) {
+        index--;
+      }
+      return index < 0 ? ~index : index;
     }
   }
 
@@ -56,10 +79,12 @@ public final class RecordIndex {
     this.threadCount = threadCount;
   }
 
-  /** Returns, in log order, the row groups of the given rows that have a key that is selected. */
-  public Stream<IndexedRowGroup> findRowGroups(
-      long firstRow, long endRow, LongPredicate isSelected) {
-    return listRowGroups(firstRow, endRow).filter(rowGroup -> rowGroup.hasKey(isSelected));
+  /**
+   * Returns, in log order, the row groups of the given rows that have one of {@code sortedKeys}.
+   */
+  public Stream<IndexedRowGroup> findRowGroups(long firstRow, long endRow, long[] sortedKeys) {
+    return listRowGroups(firstRow, endRow)
+        .filter(rowGroup -> !rowGroup.findRows(sortedKeys).isEmpty());
   }
 
   /**
@@ -92,18 +117,21 @@ public final class RecordIndex {
     if (laterRanges.isEmpty()) {
       return Set.of();
     }
-    var keys = new LongOpenHashSet();
-    listRowGroups(firstRow, endRow).forEach(group -> keys.addAll(LongArrayList.wrap(group.keys())));
+    long[] keys =
+        listRowGroups(firstRow, endRow)
+            .flatMapToLong(group -> Arrays.stream(group.keys()))
+            .sorted()
+            .toArray();
     Set<String> recordIds = new HashSet<>();
     for (SiteRowRange range : laterRanges) {
       for (IndexedRowGroup group :
-          findRowGroups(range.getFirstRow(), range.getEndRow(), keys::contains).toList()) {
+          findRowGroups(range.getFirstRow(), range.getEndRow(), keys).toList()) {
         String[] ids = log.readRowGroup(group.reference()).readTexts(Header.RECORD_ID);
         for (int index = 0; index < ids.length; index++) {
           long row = group.reference().getFirstRow() + index;
           if (row >= range.getFirstRow()
               && row < range.getEndRow()
-              && keys.contains(group.keys()[index])) {
+              && Arrays.binarySearch(keys, group.keys()[index]) >= 0) {
             recordIds.add(ids[index]);
           }
         }
@@ -130,7 +158,8 @@ public final class RecordIndex {
     return indexed.keys();
   }
 
-  Stream<IndexedRowGroup> listRowGroups(long firstRow, long endRow) {
+  /** Returns the row groups of the given rows, in log order. */
+  public Stream<IndexedRowGroup> listRowGroups(long firstRow, long endRow) {
     indexRows(firstRow, endRow);
     return log.listRowGroups(firstRow, endRow)
         .map(rowGroup -> rowGroupsByFirstRow.get(rowGroup.getFirstRow()));
@@ -147,12 +176,19 @@ public final class RecordIndex {
   private IndexedRowGroup indexRowGroup(RowGroupReference reference) {
     RowGroup rowGroup = log.readRowGroup(reference);
     String[] recordIds = rowGroup.readTexts(Header.RECORD_ID);
+    long[] keys = new long[recordIds.length];
+    boolean isSorted = keys.length > 0;
+    for (int row = 0; row < keys.length; row++) {
+      keys[row] = computeKey.applyAsLong(recordIds[row]);
+      isSorted &= row == 0 || keys[row - 1] <= keys[row];
+    }
     return new IndexedRowGroup(
         reference,
-        Arrays.stream(recordIds).mapToLong(computeKey).toArray(),
+        keys,
         readFlags(rowGroup, RowGroup.DELETED),
         readFlags(rowGroup, RowGroup.AGE_CORRECTION),
-        findSpellings(recordIds));
+        findSpellings(recordIds),
+        isSorted);
   }
 
   private static BitSet findSpellings(String[] recordIds) {

@@ -35,8 +35,6 @@ public final class RowGroup {
   /** Separates the codes in the text of a codes cell. */
   public static final char CODE_SEPARATOR = '|';
 
-  private static final int COMPRESSION_LEVEL = 1;
-
   private final int rowCount;
   private final Map<String, byte[]> compressedColumns = new HashMap<>();
 
@@ -53,7 +51,7 @@ public final class RowGroup {
     ByteArrayDataOutput output = ByteStreams.newDataOutput();
     output.writeInt(rowCount);
     for (CellBuffer column : columns) {
-      byte[] compressed = Zstd.compress(column.toByteArray(), COMPRESSION_LEVEL);
+      byte[] compressed = Zstd.compress(column.toByteArray());
       output.writeInt(compressed.length);
       output.write(compressed);
     }

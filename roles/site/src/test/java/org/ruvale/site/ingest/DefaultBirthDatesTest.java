@@ -78,7 +78,7 @@ class DefaultBirthDatesTest {
     assertThat(readLiveAges(site).values()).filteredOn(age -> age == NULL).hasSize(DEFAULT_COUNT);
     assertThat(summary.rowCount()).isEqualTo(DEFAULT_COUNT - 8);
     assertThat(summary.quality().notes()).anyMatch(note -> note.endsWith("birth dates: 8"));
-    assertThat(site.index.findRowGroups(0, site.log.getRowCount(), _ -> true))
+    assertThat(site.index.listRowGroups(0, site.log.getRowCount()))
         .allSatisfy(group -> assertThat(group.keys()).isSorted());
     assertThat(ingestPersons(PERSONS).changes().unchanged()).isEqualTo(PERSON_COUNT);
   }

@@ -1,0 +1,143 @@
+package org.ruvale.site.ingest;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.controlclient.BatchState;
+import org.ruvale.controlclient.BatchStates;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.EpochSchedule;
+import org.ruvale.site.log.BatchLog;
+import org.ruvale.site.log.RecordIndex;
+import org.ruvale.wire.ControlBatch;
+
+/** Compares a file with the site's stored rows, through the indexes that it keeps. Thread-safe. */
+final class ChangeFinder {
+  private final String site;
+  private final Supplier<NetworkConfig> network;
+  private final int threadCount;
+  private final ControlClient control;
+  private final BatchLog log;
+  private final RecordIndex index;
+  private final PatientRecordLimit recordLimit;
+  private final BirthDateIndex birthDates;
+  private final PaddedPatientIds paddedIds;
+  private final StoredRowIndexer indexer;
+
+  ChangeFinder(Replica replica, RecordIndex index) {
+    site = replica.environment().site();
+    network = replica.environment().network();
+    threadCount = replica.environment().threadCount();
+    control = replica.control();
+    log = replica.log();
+    this.index = index;
+    var identities = new IdentityIndex(log, threadCount);
+    birthDates = new BirthDateIndex(log, index, identities);
+    paddedIds = new PaddedPatientIds(log, index);
+    recordLimit = new PatientRecordLimit(log, index, identities);
+    indexer = new StoredRowIndexer(log, index, identities, paddedIds);
+  }
+
+  /** Prepares for the next upload. One thread calls this in a loop. */
+  void indexStoredRows() throws InterruptedException {
+    indexer.indexNewRows();
+  }
+
+  /** As {@link #findChanges}, with the checks that only a file that is no retry must pass. */
+  ChangeSet checkNewUpload(ParsedBatch batch, long endRow) {
+    paddedIds.checkRows(batch.rows(), endRow);
+    ChangeSet changes = findChanges(batch, endRow);
+    changes.checkRespelledWithdrawals();
+    return changes;
+  }
+
+  /** Returns what {@code batch} changes after the first {@code endRow} rows of the log. */
+  ChangeSet findChanges(ParsedBatch batch, long endRow) {
+    return findChanges(batch, endRow, listWaitingSequences(endRow));
+  }
+
+  ChangeSet findChanges(ParsedBatch batch, long endRow, List<Long> deferredSequences) {
+    recordLimit.checkRows(batch.rows(), endRow);
+    return new ChangeSet(
+        batch,
+        new StoredVersions(
+            batch,
+            birthDates.findDefaultDates(batch, endRow),
+            log,
+            index,
+            endRow,
+            deferredSequences,
+            threadCount));
+  }
+
+  /**
+   * Returns whether a row from {@code comparedRowCount} to before {@code endRow} has a record of
+   * {@code batch} or may affect an age, so that {@code changes} must be found again.
+   */
+  boolean areOutdated(ChangeSet changes, ParsedBatch batch, long comparedRowCount, long endRow) {
+    if (endRow <= comparedRowCount) {
+      return false;
+    }
+    if (hasRecordOf(batch, comparedRowCount, endRow)) {
+      return true;
+    }
+    recordLimit.checkRows(batch.rows(), endRow);
+    return !changes
+        .getDefaultBirthDates()
+        .hasSameEffect(birthDates.findDefaultDates(batch, endRow));
+  }
+
+  /** Returns the ids of the batches in a range of rows whose files changed a record of a file. */
+  List<String> listChangingBatches(ParsedBatch batch, long firstRow, long endRow) {
+    if (hasReplacement(firstRow, endRow)) {
+      return List.of(log.getBatchOfRow(log.getDiscardedRowCount()).entry().getIdempotencyKey());
+    }
+    return index
+        .findRowGroups(firstRow, endRow, batch.rows().getKeys())
+        .filter(group ->
+            IntStream.range(0, group.keys().length)
+                .anyMatch(row ->
+                    !group.ageCorrections().get(row)
+                        && batch.rows().containsKey(group.keys()[row])))
+        .map(group -> group.reference().batch().entry().getIdempotencyKey())
+        .distinct()
+        .toList();
+  }
+
+  boolean hasRecordOf(ParsedBatch batch, long firstRow, long endRow) {
+    return hasReplacement(firstRow, endRow)
+        || index.findRowGroups(firstRow, endRow, batch.rows().getKeys()).findAny().isPresent();
+  }
+
+  /** Returns whether a batch in a range of rows has replaced all the site's records. */
+  private boolean hasReplacement(long firstRow, long endRow) {
+    long discardedRowCount = log.getDiscardedRowCount();
+    return discardedRowCount > 0 && firstRow <= discardedRowCount && discardedRowCount < endRow;
+  }
+
+  private boolean hasSchedule() {
+    return network.get().getEpochInterval().isPositive();
+  }
+
+  private List<Long> listWaitingSequences(long endRow) {
+    EpochSchedule schedule = new EpochSchedule(network.get(), control.getState());
+    List<Long> sequences = new ArrayList<>(schedule.listDeferredSequences(site));
+    if (hasSchedule()) {
+      BatchStates states = schedule.getBatchStates(site);
+      // These may still be deferred; withdrawals alone only with a batch that they require.
+      for (var stored : log.listBatches(schedule.getPublished(site).getRowCount(), endRow)) {
+        ControlBatch entry = stored.entry();
+        boolean isDeferrable =
+            entry.getWithdrawalCount() < entry.getRowCount()
+                || !Collections.disjoint(sequences, entry.getRequiredSequencesList());
+        if (isDeferrable && states.getState(entry.getSequence()) == BatchState.COMMITTED) {
+          sequences.add(entry.getSequence());
+        }
+      }
+    }
+    return sequences;
+  }
+}
