@@ -91,6 +91,14 @@ class EpochScheduleTest {
         TIMEOUT,
         () -> SITES.stream().limit(3).allMatch(cluster.admin.readSchedule()::hasDeferredBatches));
     for (String site : SITES.subList(0, 3)) {
+      waitUntil(
+          "the ciphertexts of a waiting first load",
+          TIMEOUT,
+          () ->
+              listCiphertextFiles().stream()
+                  .anyMatch(file -> file.getFileName().toString().contains(site)));
+    }
+    for (String site : SITES.subList(0, 3)) {
       setMixDelay(site, 0);
     }
     waitUntil(
