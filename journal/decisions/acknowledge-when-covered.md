@@ -52,7 +52,15 @@ Only 2.5 meets both 3 times guessing and 99%. No limit meets 99% with the backlo
 ## Left open
 
 - The precision at 200 sites. Weekly epochs gave 1.4 at 17 sites, and were not run at 200.
-- A withdrawal in a file with additions waits with that file, and one beside acknowledged additions needs the linkers.
+- A withdrawal in a file with additions waits with that file, and one beside acknowledged additions needs the linkers. Each way around the latter breaks a guarantee or gains little:
+
+  | option | why not |
+  |---|---|
+  | an epoch of the withdrawals alone | An acknowledged batch is in the next published epoch |
+  | publish the additions unlinked | Their persons would be counted twice |
+  | hide the withdrawn rows in the current epoch | Two results of one epoch would have different rows |
+  | acknowledge no addition while linkers are down | A daily mix nearly always has one from before the outage, and acknowledgements would then depend on linkers |
+
 - A batch behind 1,000 deferred ones of its site is not examined, even one of withdrawals.
 
 ## The first epoch without a schedule
