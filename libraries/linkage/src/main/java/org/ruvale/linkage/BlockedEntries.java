@@ -2,7 +2,6 @@ package org.ruvale.linkage;
 
 import static org.ruvale.linkage.EncodingLayout.ENTRY_WORDS;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
@@ -11,9 +10,11 @@ import java.util.Arrays;
  * identical entries are all compared with the first of them.
  *
  * @param weights for each record, how many it stands for: itself and the omitted ones after it
- * @param sources for each entry, its record in the high half and its slot in the low half
+ * @param sources for each entry, its record, and then {@value #SLOT_BITS} bits of its slot
  */
 record BlockedEntries(int[] weights, long[] tokens, long[] sources, long[] words) {
+  private static final int SLOT_BITS = 8;
+
   /** Receives the range of one block's entries. */
   interface BlockVisitor {
     void visitBlock(int start, int end);
@@ -30,14 +31,15 @@ record BlockedEntries(int[] weights, long[] tokens, long[] sources, long[] words
     for (int record = 0, entry = 0; record < encodings.length; record += weights[record]) {
       for (int slot = Encodings.countEntries(encodings[record]) - 1; slot >= 0; slot--) {
         tokens[entry] = Encodings.getToken(encodings[record], slot);
-        sources[entry++] = (long) record << 32 | slot;
+        sources[entry++] = (long) record << SLOT_BITS | slot;
       }
     }
-    LongArrays.quickSort(tokens, sources);
+    KeySort.sortPairs(tokens, sources, entryCount);
     long[] words = new long[entryCount * ENTRY_WORDS];
     for (int entry = 0; entry < entryCount; entry++) {
-      byte[] encoding = encodings[(int) (sources[entry] >>> 32)];
-      Encodings.copyEntry(encoding, (int) sources[entry], words, entry * ENTRY_WORDS);
+      byte[] encoding = encodings[(int) (sources[entry] >>> SLOT_BITS)];
+      Encodings.copyEntry(
+          encoding, (int) sources[entry] & ((1 << SLOT_BITS) - 1), words, entry * ENTRY_WORDS);
     }
     return new BlockedEntries(weights, tokens, sources, words);
   }
@@ -67,7 +69,7 @@ record BlockedEntries(int[] weights, long[] tokens, long[] sources, long[] words
   }
 
   int getRecord(int entry) {
-    return (int) (sources[entry] >>> 32);
+    return (int) (sources[entry] >>> SLOT_BITS);
   }
 
   void forEachBlock(BlockVisitor visitor) {

@@ -13,6 +13,7 @@ final class ClusterSizeWeights {
 
   private static final int REPEATED_ERROR_WEIGHT = -5 * BIT / 2;
   private static final int MAX_PENALIZED_PAIRS = 16;
+  private static final int MIN_PENALIZED_PAIRS = 4;
 
   private final int[][] baseWeights = new int[MAX_SIZE + 1][MAX_SIZE + 1];
   private final int[][] changeWeights = new int[MAX_SIZE + 1][MAX_SIZE + 1];
@@ -24,12 +25,15 @@ final class ClusterSizeWeights {
     double tailExponent = 5.6 * Math.min(1.2, rarity);
     // A false merge costs the product of the sizes in false pairs, so larger merges need more.
     double pairExponent = network.small() ? -0.3 : -0.9;
+    // With many more persons, that would reject most merges on common names and a birth date.
+    double maxPairCount =
+        Math.max(MIN_PENALIZED_PAIRS, MAX_PENALIZED_PAIRS / StrictMath.sqrt(network.growth()));
     for (int smaller = 1; smaller <= MAX_SIZE; smaller++) {
       addressDiscounts[smaller] = toWeight((smaller + 1) / 2.0);
       for (int larger = smaller; larger <= MAX_SIZE; larger++) {
         // A single record more likely belongs to a person with many.
         double attraction = smaller == 1 ? StrictMath.pow((Math.min(larger, 6) + 1) / 2.0, 0.9) : 1;
-        int pairCount = Math.min(smaller * larger, MAX_PENALIZED_PAIRS);
+        double pairCount = Math.min(smaller * larger, maxPairCount);
         baseWeights[smaller][larger] =
             toWeight(attraction * StrictMath.pow(pairCount, pairExponent));
         // Record counts follow a power law, so two large clusters are rarely two similar people.

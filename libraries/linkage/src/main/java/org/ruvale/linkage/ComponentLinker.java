@@ -62,5 +62,6 @@ public final class ComponentLinker {
     StatisticsCollector.addNameClasses(encodings, statistics);
     StatisticsCollector.addComponent(graph, clustering, statistics);
     PairCollector.addComponent(encodings, clustering, statistics);
+    SurnameSkew.addComponent(encodings, graph, clustering.getLabels(), statistics);
   }
 }

@@ -13,13 +13,19 @@ import java.nio.ByteBuffer;
  * child of the same name, or twins. Clusters merge when it is positive. Immutable.
  */
 public final class LinkageModel {
-  private static final int FORMAT_VERSION = 2;
+  /**
+   * Version 2 has no {@code surnameSkew}, and no {@link NetworkSize#growth} whatever its persons.
+   */
+  private static final int FORMAT_VERSION = 3;
+
+  private static final int PREVIOUS_FORMAT_VERSION = 2;
 
   // Probabilities of each level for a non-match; index 0 is "missing". A name level also has the
   // probability that an unrelated person has the same name.
   private static final double[] GIVEN_U = {1, .95, .03, .004, .002, .013, .0003, 0};
   private static final double[] FAMILY_U = {1, .97, .06, .0014, .00035, .0002, .00015, 0};
   private static final double[] DATE_U = {1, .98, .011, .004, .002, .012, .002, 2e-5, 4e-5};
+  static final double EQUAL_DATE_PROBABILITY = DATE_U[Evidence.DATE_EQUAL];
 
   /** By the number of further shared blocks: agreement in several is no hash collision. */
   private static final int[] BLOCK_WEIGHTS = {-BIT / 2, 0, BIT / 2, 2 * BIT};
@@ -35,6 +41,12 @@ public final class LinkageModel {
   private static final int SINGLE_SUFFIX_WEIGHT = 15 * BIT;
 
   private final NetworkSize networkSize;
+
+  /** See {@link SurnameSkew#estimateRatio}. */
+  private final double surnameSkew;
+
+  private final int skewedMoveWeight;
+
   private final ModelParameters parameters;
   private final int[] givenWeights;
   private final int[] familyWeights;
@@ -42,6 +54,7 @@ public final class LinkageModel {
   private final int[] addressWeights = new int[16];
   private final ClusterSizeWeights sizeWeights;
   private final int sexConflict;
+  private final int furtherBlockWeight;
 
   // The expected number of people of each kind, against the person's own further records.
   private final int nonMatches;
@@ -51,7 +64,9 @@ public final class LinkageModel {
   private final int namesakes;
   private final int twins;
 
-  private LinkageModel(NetworkSize networkSize, ModelParameters parameters) {
+  private LinkageModel(NetworkSize networkSize, ModelParameters parameters, double surnameSkew) {
+    this.surnameSkew = surnameSkew;
+    skewedMoveWeight = -toWeight(surnameSkew);
     this.networkSize = networkSize;
     this.parameters = parameters;
     givenWeights =
@@ -59,12 +74,19 @@ public final class LinkageModel {
             NameFrequency.GIVEN, parameters.givenConcentration(), parameters.given(), GIVEN_U);
     familyWeights =
         computeNameWeights(
-            NameFrequency
-                .FAMILY, // Where most people have a frequent surname, the most frequent ones are
-            // far above the bound.
-            StrictMath.pow(parameters.familyConcentration(), 1.6),
+            NameFrequency.FAMILY,
+            // Where most people have a frequent surname, the most frequent ones are far above the
+            // bound.
+            Math.max(surnameSkew, StrictMath.pow(parameters.familyConcentration(), 1.6)),
             parameters.family(),
             FAMILY_U);
+    // In a larger population, more of the candidates that share only a part of a surname are
+    // strangers. A record with a further block has names that are rare for their class.
+    for (int frequencyClass = 0; frequencyClass < NameFrequency.CLASS_COUNT; frequencyClass++) {
+      familyWeights[Evidence.NAME_VARIANT * NameFrequency.CLASS_COUNT + frequencyClass] -=
+          toWeight(networkSize.growth());
+    }
+    furtherBlockWeight = toWeight(StrictMath.sqrt(networkSize.growth()));
     for (int level = 1; level < dateWeights.length; level++) {
       dateWeights[level] = toWeight(parameters.date()[level] / DATE_U[level]);
     }
@@ -89,7 +111,7 @@ public final class LinkageModel {
 
   /** Returns the model for a general population, before any data is seen. */
   public static LinkageModel createDefault(NetworkSize size) {
-    return new LinkageModel(size, ModelParameters.createDefault(size));
+    return new LinkageModel(size, ModelParameters.createDefault(size), 1);
   }
 
   /** Returns the default model of a network that has reached {@code expectedPeople}. */
@@ -103,30 +125,63 @@ public final class LinkageModel {
    * @param recordCount the live records, of which the statistics may describe a sample
    */
   public LinkageModel fit(LinkageStatistics statistics, long recordCount) {
-    return new LinkageModel(networkSize, ModelParameters.fit(networkSize, statistics, recordCount));
+    var model =
+        new LinkageModel(networkSize, ModelParameters.fit(networkSize, statistics, recordCount), 1);
+    // The frequency classes of a small network come from too few names.
+    return networkSize.small() ? model : model.fitSurnameSkew(statistics, recordCount);
+  }
+
+  /**
+   * Returns this model with the frequency of common surnames that the statistics show. Unlike the
+   * other parameters, that of a large network holds while the network grows.
+   */
+  public LinkageModel fitSurnameSkew(LinkageStatistics statistics, long recordCount) {
+    return new LinkageModel(
+        networkSize, parameters, SurnameSkew.estimateRatio(statistics, recordCount));
   }
 
   public byte[] toBytes() {
-    var buffer = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + 1 + ModelParameters.BYTES);
+    // Equal models have equal bytes, so that a relink does not count as a new model.
+    int version =
+        networkSize.growth() > 1 || surnameSkew > 1 ? FORMAT_VERSION : PREVIOUS_FORMAT_VERSION;
+    var buffer =
+        ByteBuffer.allocate(
+            Integer.BYTES
+                + Long.BYTES
+                + 1
+                + ModelParameters.BYTES
+                + (version == FORMAT_VERSION ? Double.BYTES : 0));
     parameters.writeTo(
         buffer
-            .putInt(FORMAT_VERSION)
+            .putInt(version)
             .putLong(networkSize.people())
             .put((byte) (networkSize.small() ? 1 : 0)));
+    if (version == FORMAT_VERSION) {
+      buffer.putDouble(surnameSkew);
+    }
     return buffer.array();
   }
 
   public static LinkageModel fromBytes(byte[] bytes) {
     var buffer = ByteBuffer.wrap(bytes);
     int version = buffer.getInt();
-    checkArgument(version == FORMAT_VERSION, "unsupported linkage model version %s", version);
+    checkArgument(
+        version == FORMAT_VERSION || version == PREVIOUS_FORMAT_VERSION,
+        "unsupported linkage model version %s",
+        version);
+    long people = buffer.getLong();
+    boolean small = buffer.get() == 1;
     return new LinkageModel(
-        new NetworkSize(buffer.getLong(), buffer.get() == 1), ModelParameters.readFrom(buffer));
+        version == FORMAT_VERSION
+            ? new NetworkSize(people, small)
+            : new NetworkSize(people, small, 1),
+        ModelParameters.readFrom(buffer),
+        version == FORMAT_VERSION ? buffer.getDouble() : 1);
   }
 
   @Override
   public String toString() {
-    return parameters.toString();
+    return parameters + ", surname skew " + Math.round(surnameSkew);
   }
 
   NetworkSize getNetworkSize() {
@@ -177,12 +232,21 @@ public final class LinkageModel {
     int ordinal = Evidence.ORDINAL_CONFLICT.getValue(evidence) * ORDINAL_CONFLICT_WEIGHT;
     int patientId = Evidence.PATIENT_ID_BLOCK.getValue(evidence) * (nonMatches + 10 * BIT);
     int samePerson =
-        given + family + date + sex + address + ordinal + weighIdentifiers(evidence, patientId);
+        given
+            + family
+            + date
+            + sex
+            + address
+            + ordinal
+            + weighSkewedMove(evidence)
+            + weighIdentifiers(evidence, patientId);
 
     int residents =
         Evidence.PRIVATE_ADDRESS.getValue(evidence) == 1 ? coResidents : institutionResidents;
     int distinctGiven = givenLevel == Evidence.NAME_EQUAL ? -4 * BIT : 0;
-    int confirmation = BLOCK_WEIGHTS[Evidence.FURTHER_BLOCKS.getValue(evidence)];
+    int furtherBlockCount = Evidence.FURTHER_BLOCKS.getValue(evidence);
+    int confirmation =
+        BLOCK_WEIGHTS[furtherBlockCount] + (furtherBlockCount > 0 ? furtherBlockWeight : 0);
     int others = addRatios(nonMatches - confirmation, residents + address);
     int sharedPatientId = Math.max(0, patientId + SHARED_PATIENT_ID_WEIGHT);
     others = addRatios(others, relatives + family + address + distinctGiven + sharedPatientId);
@@ -234,6 +298,23 @@ public final class LinkageModel {
     }
     return distinctGiven
         + (Evidence.FAMILY_NAME.getLevel(evidence) == Evidence.DIFFERENT ? -BIT : BIT);
+  }
+
+  /**
+   * Counts the skew of a surname twice where the addresses conflict. That trades merges for splits,
+   * until 1% of a surname of 30% of the persons join a stranger.
+   */
+  private int weighSkewedMove(int evidence) {
+    int address = Evidence.ADDRESS.getLevel(evidence);
+    return skewedMoveWeight != 0
+            && (address == Evidence.DIFFERENT || address == Evidence.ADDRESS_SAME_CITY)
+            && Evidence.FAMILY_NAME.getLevel(evidence) > Evidence.DIFFERENT
+            && Evidence.FAMILY_NAME.getValue(evidence) % NameFrequency.CLASS_COUNT == 0
+            && Evidence.PATIENT_ID_BLOCK.getValue(evidence) == 0
+            && Evidence.PERSONAL_IDENTIFIER_BLOCK.getValue(evidence) == 0
+            && Evidence.HOUSEHOLD_IDENTIFIER_BLOCK.getValue(evidence) == 0
+        ? skewedMoveWeight
+        : 0;
   }
 
   private int weighAddress(int level, int smallerSize, int largerSize) {

@@ -31,7 +31,8 @@ public record LinkageStatistics(long[] counts) {
 
   private static final int MASKS_OFFSET = COUNTER_COUNT + 2 * LEVELS_SIZE;
 
-  public static final int SIZE = MASKS_OFFSET + 2 * PairCollector.MISSING_MASK_COUNT;
+  private static final int SKEW_OFFSET = MASKS_OFFSET + 2 * PairCollector.MISSING_MASK_COUNT;
+  public static final int SIZE = SKEW_OFFSET + SurnameSkew.SIZE;
 
   enum Counter {
     RECORDS,
@@ -158,6 +159,15 @@ public record LinkageStatistics(long[] counts) {
 
   long getPartnerCount(int missingMask) {
     return counts[MASKS_OFFSET + 2 * missingMask + 1];
+  }
+
+  /** Increments one of the {@link SurnameSkew#SIZE} counts. */
+  void addSkewCount(int index) {
+    counts[SKEW_OFFSET + index]++;
+  }
+
+  long getSkewCount(int index) {
+    return counts[SKEW_OFFSET + index];
   }
 
   double getExpected(Counter counter) {

@@ -2,7 +2,6 @@ package org.ruvale.linkage;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.BitSet;
 
 /**
@@ -36,7 +35,7 @@ record MatchGraph(
               // Two blocks of one record have the same token once in 2^40 times.
               if (leftRecord != rightRecord
                   && sharedIdentities.isTrusted(leftRecord, rightRecord, evidence)) {
-                pairs.add((long) leftRecord << 32 | rightRecord);
+                pairs.add((long) leftRecord * encodings.length + rightRecord);
                 evidences.add(evidence);
               }
             });
@@ -48,7 +47,7 @@ record MatchGraph(
   /** Combines the evidence of each pair, and repeats its edge for the omitted records. */
   private static MatchGraph combineDuplicates(
       int[] weights, LongArrayList pairs, LongArrayList pairEvidences, BitSet sharedRecords) {
-    LongArrays.quickSort(pairs.elements(), pairEvidences.elements(), 0, pairs.size());
+    KeySort.sortPairs(pairs.elements(), pairEvidences.elements(), pairs.size());
     var lefts = new IntArrayList();
     var rights = new IntArrayList();
     var evidences = new IntArrayList();
@@ -58,9 +57,10 @@ record MatchGraph(
       for (end = start + 1; end < pairs.size() && pairs.getLong(end) == pair; end++) {
         evidence = Evidence.combine(evidence, (int) pairEvidences.getLong(end));
       }
-      int right = (int) pair;
+      int left = (int) (pair / weights.length);
+      int right = (int) (pair % weights.length);
       for (int record = right; record < right + weights[right]; record++) {
-        lefts.add((int) (pair >>> 32));
+        lefts.add(left);
         rights.add(record);
         evidences.add(evidence);
       }

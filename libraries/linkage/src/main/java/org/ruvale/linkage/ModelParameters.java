@@ -52,7 +52,7 @@ record ModelParameters(
   /** The shares of records in the most frequent class of each name, in the standard population. */
   private static final double COMMON_GIVEN_SHARE = 0.35;
 
-  private static final double COMMON_FAMILY_SHARE = 0.25;
+  static final double COMMON_FAMILY_SHARE = 0.25;
 
   static ModelParameters createDefault(NetworkSize size) {
     // The calibrated prior is about 2. A large network starts higher, for single records, and

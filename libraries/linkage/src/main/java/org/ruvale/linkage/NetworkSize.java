@@ -7,8 +7,12 @@ import static com.google.common.base.Preconditions.checkArgument;
  *
  * @param people an upper estimate of the persons with records
  * @param small whether all records have {@link BlockKind#SMALL_NETWORK} blocks
+ * @param growth how many times as many persons it has as the population for which the weights of
+ *     the model were tuned, and at least 1
  */
-public record NetworkSize(long people, boolean small) {
+public record NetworkSize(long people, boolean small, double growth) {
+  private static final double TUNED_PEOPLE = 18_000_000;
+
   /** Up to this many rows, a network's model is fitted again whenever it has grown. */
   private static final long MAX_REFITTED_ROWS = 1_000_000;
 
@@ -17,6 +21,10 @@ public record NetworkSize(long people, boolean small) {
 
   public NetworkSize {
     checkArgument(people > 0, "people must be positive: %s", people);
+  }
+
+  public NetworkSize(long people, boolean small) {
+    this(people, small, Math.max(1, people / TUNED_PEOPLE));
   }
 
   /**

@@ -47,18 +47,24 @@ public record QualityEstimate(double precision, double recall, double personCoun
     if (pairCount == 0) {
       return new QualityEstimate(1, 1, 0);
     }
-    double falseShare = statistics.getExpected(Counter.EXPECTED_FALSE_PAIRS) / pairCount;
+    double recordCount = (double) statistics.getCappedRecordCount();
+    double clusterCount = (double) statistics.getClusterCount();
+    double namesakeMerges =
+        model.getNetworkSize().small() ? 0 : SurnameSkew.estimateFalseMerges(statistics);
+    double falseShare =
+        (statistics.getExpected(Counter.EXPECTED_FALSE_PAIRS)
+                + namesakeMerges * Math.pow(recordCount / clusterCount, 2))
+            / pairCount;
     NetworkSize size = model.getNetworkSize();
     double observedRecall = 1 / (1 + estimateMissedRatio(statistics, pairCount, size));
     double recall =
         size.small() ? observedRecall : discountSparsePairs(observedRecall, statistics, pairCount);
-    double recordCount = (double) statistics.getCappedRecordCount();
-    double clusterCount = (double) statistics.getClusterCount();
     double mergeCount = recordCount - clusterCount;
     // A lost record costs one merge, and a large cluster twice as large a share of its pairs.
     double mergeRecall = Math.pow(recall, (1 + Math.min(1, mergeCount / pairCount)) / 2);
     double dueMerges =
-        (mergeCount - statistics.getExpected(Counter.EXPECTED_FALSE_MERGES)) / mergeRecall;
+        (mergeCount - statistics.getExpected(Counter.EXPECTED_FALSE_MERGES) - namesakeMerges)
+            / mergeRecall;
     double personCount = Math.max(recordCount - dueMerges, clusterCount / MAX_CLUSTERS_PER_PERSON);
     return new QualityEstimate(Math.max(0, 1 - falseShare), recall, clusterCount / personCount - 1);
   }

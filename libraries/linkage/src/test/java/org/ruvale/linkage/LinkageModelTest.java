@@ -10,10 +10,30 @@ import static org.ruvale.linkage.TestEvidence.LARGE_MODEL;
 import static org.ruvale.linkage.TestEvidence.SAME_ADDRESS;
 import static org.ruvale.linkage.TestEvidence.createEvidence;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.ruvale.linkage.LinkageStatistics.Counter;
 
 class LinkageModelTest {
+  @Test
+  void storedModelOfVersion2KeepsItsScoresAbove18MillionPersons() {
+    LinkageModel model = LinkageModel.createDefault(180_000_000);
+    byte[] stored = Arrays.copyOf(model.toBytes(), model.toBytes().length - Double.BYTES);
+    ByteBuffer.wrap(stored).putInt(2);
+    LinkageModel previous = LinkageModel.fromBytes(stored);
+    LinkageModel expected = LinkageModel.createDefault(new NetworkSize(180_000_000, false, 1));
+    int evidence =
+        TestEvidence.createEvidence(
+                Evidence.NAME_EQUAL, Evidence.NAME_EQUAL, Evidence.DATE_EQUAL, Evidence.DIFFERENT)
+            | Evidence.FURTHER_BLOCKS.packValue(1);
+
+    assertThat(previous.toBytes()).isEqualTo(stored);
+    assertThat(previous.scoreClusters(evidence, 4, 4))
+        .isEqualTo(expected.scoreClusters(evidence, 4, 4))
+        .isLessThan(LinkageModel.fromBytes(model.toBytes()).scoreClusters(evidence, 4, 4));
+  }
+
   private static final int SAME_NAMES = createEvidence(NAME_EQUAL, NAME_EQUAL, MISSING, DIFFERENT);
 
   @Test

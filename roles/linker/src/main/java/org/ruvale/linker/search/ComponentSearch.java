@@ -225,8 +225,7 @@ final class ComponentSearch {
     }
     ShardReader prefetched = graph.createReader(shards);
     for (int index = 0; index < serials.length; index++) {
-      // A block's only member is the record that led here, so it has no edges.
-      if (serials[index].length > 1) {
+      if (serials[index].length > 0) {
         fillBlock(
             newBlocks.get(index),
             newKeys.getLong(index),

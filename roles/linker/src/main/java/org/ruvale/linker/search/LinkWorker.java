@@ -173,9 +173,11 @@ public final class LinkWorker {
     if (request.getStatisticsCount() > 0) {
       var statistics = new LinkageStatistics(Longs.toArray(request.getStatisticsList()));
       model =
-          model.fit(
-              statistics.withRelativeShare(request.getHiddenRelativeShare()),
-              request.getRecordCount());
+          request.getFitsOnlySurnameSkew()
+              ? model.fitSurnameSkew(statistics, request.getRecordCount())
+              : model.fit(
+                  statistics.withRelativeShare(request.getHiddenRelativeShare()),
+                  request.getRecordCount());
       QualityEstimate estimate = QualityEstimate.estimateQuality(statistics, model);
       response
           .putQuality("estimated_precision", estimate.precision())

@@ -1,13 +1,17 @@
 package org.ruvale.linker.search;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import static org.ruvale.linkage.EncodingLayout.ENTRY_BYTES;
+
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.linker.shard.ShardReader;
 
 /**
@@ -15,6 +19,29 @@ import org.ruvale.linker.shard.ShardReader;
  * Identical encodings share one array.
  */
 final class RecordGraph {
+  /** Hashes only the first and the last entry, which are pseudorandom and have every field. */
+  private static final class EncodingHashStrategy implements Hash.Strategy<byte[]> {
+    @Override
+    public int hashCode(byte[] encoding) {
+      ByteBuffer buffer = ByteBuffer.wrap(encoding);
+      long hash = 0;
+      for (int offset = 0;
+          offset + Long.BYTES <= Math.min(ENTRY_BYTES, encoding.length);
+          offset += Long.BYTES) {
+        hash =
+            31 * hash
+                + buffer.getLong(offset)
+                + 7 * buffer.getLong(encoding.length - Long.BYTES - offset);
+      }
+      return Long.hashCode(hash);
+    }
+
+    @Override
+    public boolean equals(byte @Nullable [] left, byte @Nullable [] right) {
+      return Arrays.equals(left, right);
+    }
+  }
+
   private final Int2IntOpenHashMap nodesBySerial;
   private final IntArrayList serials = new IntArrayList();
   private final IntArrayList parents = new IntArrayList();
@@ -23,7 +50,7 @@ final class RecordGraph {
 
   @SuppressWarnings({"UndefinedEquals", "ArrayAsKeyOfSetOrMap"}) // The strategy compares contents.
   private final Object2IntMap<byte[]> originalsByEncoding =
-      new Object2IntOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
+      new Object2IntOpenCustomHashMap<>(new EncodingHashStrategy());
 
   private final SearchMemory.Reservation memory;
   private long encodingBytes;

@@ -1,6 +1,7 @@
 package org.ruvale.linker.shard;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,7 @@ final class BlockIndex {
   record Snapshot(List<SortedRun> runs) {
     /**
      * Returns up to {@code limit} of each block's serials below {@code serialCount}, latest first.
+     * A block of one entry counts as empty, since that is the record which has led to it.
      */
     int[][] findSerials(int[] keys, int serialCount, int limit) {
       int[][] ends = new int[runs.size()][];
@@ -32,13 +34,16 @@ final class BlockIndex {
         for (int run = runs.size() - 1; run >= 0; run--) {
           runs.get(run).appendSerials(keys[index], ends[run][index], limit, serials);
         }
-        blocks[index] = serials.toIntArray();
+        blocks[index] = serials.size() > 1 ? serials.toIntArray() : IntArrays.EMPTY_ARRAY;
       }
       return blocks;
     }
   }
 
-  /** Adds {@linkplain SortedRun#packEntry entries} whose serials exceed all earlier ones. */
+  /**
+   * Adds {@linkplain SortedRun#packEntry entries} whose serials ascend, and exceed all earlier
+   * ones.
+   */
   synchronized void addEntries(long[] entries) {
     pendingEntries.add(entries);
   }

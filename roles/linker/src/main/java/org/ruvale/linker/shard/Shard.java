@@ -26,6 +26,13 @@ import org.slf4j.LoggerFactory;
 public final class Shard {
   private static final Logger LOGGER = LoggerFactory.getLogger(Shard.class);
   private static final int RECORD_SIZE_BITS = 12;
+
+  /**
+   * The seeds of a chunk are nearly consecutive, and copying a page costs less than a read call.
+   */
+  private static final int MAX_SKIPPED_BYTES = 4 << 10;
+
+  private static final int MAX_READ_BYTES = 16 << 10;
   private static final int COMPACTION_BATCH_BYTES = 8 << 20;
 
   /** The state of the shard after one mix. */
@@ -141,18 +148,30 @@ public final class Shard {
   public void readEncodings(
       LinkerPosition position, int[] serials, IntArrayList indexes, byte[][] output)
       throws IOException {
-    ByteBuffer buffer = ByteBuffer.allocate(1 << RECORD_SIZE_BITS);
+    ByteBuffer buffer = ByteBuffer.allocate(MAX_READ_BYTES);
     long offset = 0;
     lock.readLock().lock();
     try {
       requirePosition(position);
-      for (int i = 0; i < indexes.size(); i++) {
-        long location = recordLocations.getLong(Sharding.getKeyInShard(serials[indexes.getInt(i)]));
-        offset = location >>> RECORD_SIZE_BITS;
-        buffer.clear().limit((int) location & (buffer.capacity() - 1));
-        output[indexes.getInt(i)] =
-            Frame.readRecord(file.readBytes(buffer, offset))
-                .orElseThrow(() -> new IOException("Corrupt record in a shard file"));
+      long[] locations = new long[indexes.size()];
+      Arrays.setAll(
+          locations,
+          i -> recordLocations.getLong(Sharding.getKeyInShard(serials[indexes.getInt(i)])));
+      for (int start = 0, end; start < locations.length; start = end) {
+        end = findReadEnd(locations, start);
+        long readOffset = locations[start] >>> RECORD_SIZE_BITS;
+        offset = readOffset;
+        buffer.clear().limit((int) (getEndOffset(locations[end - 1]) - readOffset));
+        int readBytes = file.readBytes(buffer, readOffset).limit();
+        for (int i = start; i < end; i++) {
+          offset = locations[i] >>> RECORD_SIZE_BITS;
+          buffer
+              .limit((int) Math.min(readBytes, getEndOffset(locations[i]) - readOffset))
+              .position((int) Math.min(readBytes, offset - readOffset));
+          output[indexes.getInt(i)] =
+              Frame.readRecord(buffer)
+                  .orElseThrow(() -> new IOException("Corrupt record in a shard file"));
+        }
       }
       return;
     } catch (IOException e) {
@@ -161,6 +180,23 @@ public final class Shard {
       lock.readLock().unlock();
     }
     throw discardFrom(offset);
+  }
+
+  /** Returns the end of the records from {@code start} on that one read of the file covers. */
+  private static int findReadEnd(long[] locations, int start) {
+    int end = start + 1;
+    while (end < locations.length
+        && locations[end] > locations[end - 1]
+        && getEndOffset(locations[end]) - getEndOffset(locations[end - 1]) <= MAX_SKIPPED_BYTES
+        && getEndOffset(locations[end]) - (locations[start] >>> RECORD_SIZE_BITS)
+            <= MAX_READ_BYTES) {
+      end++;
+    }
+    return end;
+  }
+
+  private static long getEndOffset(long location) {
+    return (location >>> RECORD_SIZE_BITS) + (location & ((1 << RECORD_SIZE_BITS) - 1));
   }
 
   /**

@@ -13,6 +13,12 @@ final class SortedRun {
   /** A bucket has 8 to 16 entries on average, which is one or two cache lines. */
   private static final int BUCKET_SIZE_BITS = 3;
 
+  private static final int DIGIT_BITS = 11;
+  private static final int PARTITION_BITS = Integer.SIZE - 2 * DIGIT_BITS;
+
+  /** Below this size, the counters of a pass cost more than its entries. */
+  private static final int MIN_COUNTING_SORT_SIZE = 256;
+
   private final long[] entries;
   private final int bucketBits;
 
@@ -33,24 +39,49 @@ final class SortedRun {
     return (long) key << Integer.SIZE | serial;
   }
 
-  /** Sorts {@linkplain #packEntry packed entries}: by counting into buckets, then each bucket. */
+  /**
+   * Sorts {@linkplain #packEntry packed entries} whose serials ascend. The sort is stable, so it
+   * needs only the keys: one counting pass divides them into partitions that fit the processor's
+   * cache, and two more sort each partition by the other bits, the low ones first.
+   */
   static SortedRun sortEntries(List<long[]> batches) {
     int entryCount = batches.stream().mapToInt(batch -> batch.length).sum();
-    // Half of the bits, so that the write positions of this pass stay in the processor's cache.
-    int bucketBits = getBucketBits(entryCount) / 2;
-    int[] positions = computeBucketStarts(batches, bucketBits);
     long[] entries = new long[entryCount];
+    int[] positions = computeBucketStarts(batches, PARTITION_BITS);
     for (long[] batch : batches) {
       for (long entry : batch) {
-        entries[positions[getBucket(entry, bucketBits)]++] = entry;
+        entries[positions[getBucket(entry, PARTITION_BITS)]++] = entry;
       }
     }
+    long[] buffer = new long[0];
     int start = 0;
     for (int end : positions) {
-      LongArrays.radixSort(entries, start, end);
+      if (end - start < MIN_COUNTING_SORT_SIZE) {
+        Arrays.sort(entries, start, end);
+      } else {
+        buffer = LongArrays.grow(buffer, end - start, 0);
+        sortByDigit(entries, start, buffer, 0, end - start, Integer.SIZE);
+        sortByDigit(buffer, 0, entries, start, end - start, Integer.SIZE + DIGIT_BITS);
+      }
       start = end;
     }
     return new SortedRun(entries);
+  }
+
+  private static void sortByDigit(
+      long[] source, int sourceStart, long[] target, int targetStart, int length, int shift) {
+    int mask = (1 << DIGIT_BITS) - 1;
+    int[] positions = new int[mask + 2];
+    positions[0] = targetStart;
+    for (int index = sourceStart; index < sourceStart + length; index++) {
+      positions[((int) (source[index] >>> shift) & mask) + 1]++;
+    }
+    for (int digit = 1; digit <= mask; digit++) {
+      positions[digit] += positions[digit - 1];
+    }
+    for (int index = sourceStart; index < sourceStart + length; index++) {
+      target[positions[(int) (source[index] >>> shift) & mask]++] = source[index];
+    }
   }
 
   int getEntryCount() {

@@ -24,11 +24,11 @@ class ShardTest {
     Shard shard = new Shard(0, directory.resolve("shard"));
     LinkerPosition first = appendMix(shard, START, 1);
     LinkerPosition abandoned = appendMix(shard, first, 2);
-    assertThat(findMembers(shard, abandoned)).containsExactly(64, 0);
-    assertThat(findMembers(shard, first)).containsExactly(0);
+    assertThat(findMembers(shard, abandoned)).containsExactly(64, 64, 0, 0);
+    assertThat(findMembers(shard, first)).containsExactly(0, 0);
 
     LinkerPosition second = appendMix(shard, first, 3);
-    assertThat(findMembers(shard, second)).containsExactly(64, 0);
+    assertThat(findMembers(shard, second)).containsExactly(64, 64, 0, 0);
     assertThat(readEncoding(shard, second, 64)).containsExactly(3);
     assertThatThrownBy(() -> findMembers(shard, abandoned))
         .isInstanceOf(StatusRuntimeException.class);
@@ -65,11 +65,14 @@ class ShardTest {
     }
   }
 
-  /** Appends a mix of 64 serials. The shard's one record is in the block, and is the mix id. */
+  /**
+   * Appends a mix of 64 serials. The shard's one record is in the block twice, and is the mix id.
+   */
   private static LinkerPosition appendMix(Shard shard, LinkerPosition previous, int mixId)
       throws IOException {
     int serialCount = previous.getSerialCount() + Sharding.SHARD_COUNT;
     Frame.Builder frame = new Frame.Builder(1, 1);
+    frame.addEntry(BLOCK_KEY, previous.getSerialCount());
     frame.addEntry(BLOCK_KEY, previous.getSerialCount());
     frame.addRecord(new byte[] {(byte) mixId}, 1);
     assertThat(shard.appendFrame(previous, frame.buildFrame(mixId, serialCount))).isTrue();

@@ -14,8 +14,8 @@ import org.ruvale.wire.ShufflerGeneration;
 
 /**
  * Selects the linkage model and estimates the quality of the links, without labels. A small network
- * gets a model fitted to its data. A large one gets the default model until an operator asks for a
- * refit, since each new model means clustering all records again.
+ * gets a model fitted to its data. A large one gets the default model with its surnames' skew,
+ * until an operator asks for a refit, since each new model means clustering all records again.
  */
 public record ModelSelector(LinkerClient linkers) {
   private static final int MAX_SAMPLED_RECORD_COUNT = 300_000;
@@ -29,10 +29,11 @@ public record ModelSelector(LinkerClient linkers) {
   /** Returns the state of {@code generation} with the model for its complete {@code view}. */
   ShufflerGeneration selectModel(Generation generation, View view, int modelRevision)
       throws IOException, InterruptedException {
-    LinkerFitResponse response = fitModel(generation, List.of());
+    LinkerFitResponse response = fitModel(generation, List.of(), false);
     int stepCount = Math.max(response.getFitStepCount(), modelRevision > 0 ? 1 : 0);
-    for (int step = 0; step < stepCount; step++) {
-      response = fitModel(generation, collectStatistics(view.withModel(response.getModel())));
+    for (int step = 0; step < Math.max(1, stepCount); step++) {
+      List<Long> statistics = collectStatistics(view.withModel(response.getModel()));
+      response = fitModel(generation, statistics, stepCount == 0);
     }
 
     return generation.state().toBuilder()
@@ -52,7 +53,7 @@ public record ModelSelector(LinkerClient linkers) {
   /** Returns the linkers' estimates for a generation and its complete {@code view}. */
   Map<String, Double> estimateQuality(Generation generation, View view)
       throws IOException, InterruptedException {
-    return fitModel(generation, collectStatistics(view)).getQualityMap();
+    return fitModel(generation, collectStatistics(view), false).getQualityMap();
   }
 
   private List<Long> collectStatistics(View view) throws IOException, InterruptedException {
@@ -61,11 +62,13 @@ public record ModelSelector(LinkerClient linkers) {
     return LinkJob.collectStatistics(linkers, view, samplingInterval);
   }
 
-  private LinkerFitResponse fitModel(Generation generation, List<Long> statistics)
+  private LinkerFitResponse fitModel(
+      Generation generation, List<Long> statistics, boolean fitsOnlySurnameSkew)
       throws IOException {
     LinkerFitRequest request =
         LinkerFitRequest.newBuilder()
             .addAllStatistics(statistics)
+            .setFitsOnlySurnameSkew(fitsOnlySurnameSkew)
             .setNetworkRowCount(generation.getNetworkSize())
             .setRecordCount(generation.countLiveRecords())
             .setHiddenRelativeShare(generation.state().getBlocks().getHiddenRelativeShare())

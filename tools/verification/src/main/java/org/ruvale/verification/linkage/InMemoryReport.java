@@ -50,6 +50,9 @@ public record InMemoryReport(
               linkage.collectStatistics(model).withRelativeShare(network.hiddenRelativeShare()),
               recordCount);
     }
+    if (NetworkSize.countFitSteps(recordCount) == 0) {
+      model = model.fitSurnameSkew(linkage.collectStatistics(model), recordCount);
+    }
     int[] labels = linkage.clusterRecords(model);
     LinkageStatistics statistics = linkage.collectStatistics(model);
     QualityEstimate estimate = QualityEstimate.estimateQuality(statistics, model);
