@@ -260,6 +260,25 @@ class IncrementalLinkageTest {
   }
 
   @Test
+  void largeNetworkKeepsTheModelOfItsFirstSample() throws Exception {
+    Random random = new Random(44);
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 300)) {
+      Set<ByteString> models = new HashSet<>();
+      for (int epoch = 1; epoch <= 2; epoch++) {
+        appendRows(random, 300, 600, 0);
+        Generation base = linkage.generation;
+        RowRange range = new RowRange(base, sites.getRowCounts(), epoch * 5_000_000L);
+        Generation mixed = linkage.builder.mixer().mixRows(range, Mixer.createNonce());
+        linkage.publishDraft(linkage.builder.linkMixedRows(base, 0, mixed));
+        ByteString model = linkage.generation.state().getModel();
+        assertThat(linkage.readPersons().keySet()).isEqualTo(linkAllPairs(model));
+        models.add(model);
+      }
+      assertThat(models).hasSize(1);
+    }
+  }
+
+  @Test
   void eachLinkerDecryptsOnlyItsShareOfTheMixes() throws Exception {
     try (TestLinkage linkage = new TestLinkage(directory, sites, 5, 50)) {
       appendRows(new Random(1), 1000, 600, 0);
