@@ -81,3 +81,19 @@ A linker verifies and indexes its 8.8 GB at each start: 80 core-s and 82 s, with
 leave corrupt encodings undetected until both copies might have them, so the full pass stays. The lease holder
 loaded its ledger and layout in 41 s in the same start. At a load of about 100, a later start had all 52 nodes ready in
 50 s, and the lease holder loaded in 21 s.
+
+## A join by sorting
+
+On separate machines, the link step of 42M records took 86 s, bound by the linkers' CPU. Of one linker's 475 core-s, reading encodings took 11%, index lookups 8%, the rest of the search 12%,
+clustering 10% and sorting the index 6%. Netty, garbage collection and the compiler took about 10% each.
+
+We planned to replace the search of a bulk load by a partitioned join, and did not build it. The search already reads in batches of thousands of keys, and with 2.3M records it reaches each
+1.07 times. By calculation both designs move about 400 bytes a record between linkers, since each encoding must meet its component once. A join would replace the reads and lookups with scans and two shuffles,
+which by the profile saves a quarter of the link step at most. It would need a second path with the same clusters, scratch files, and recovery from the loss of a linker that holds them.
+
+| change | gain by itself |
+|---|---|
+| Sort the index by three stable counting passes over the key, since serials already ascend | 50 to 52 ns an entry before, 8 to 11 after, in two alternating runs on shards of 7.2M entries. That is about 5% of a linker's CPU, all before the first chunk |
+| Read nearly adjacent encodings in one call; omit blocks of one record from a lookup's result; hash two entries of an encoding; sort a component's entries as single longs | not measurable: 28 to 31 core-s for 2.3M records before and after, at a machine load of 70 to 100. The digest of all clusters is equal |
+| Chunks that grow with the number of linkers | not adopted without a measurement on many machines. By calculation a chunk makes about 370 calls with 32 linkers, but eight chunks of four times the size would keep 0.7 GB live in a young generation of 1 GB |
+| A binary search that drops finished keys at each step | 133 to 211 ns against 191 to 211. Rejected |

@@ -87,3 +87,54 @@ seed 57, with and without `patient_id`, from F1 0.9969 and 0.9661 and count erro
 | a compound conflict in any block counts | a hash collision had merged twins in 1 of 3 runs | F1 0.9643 without `patient_id`, since collisions also invent conflicts for nicknames. None once it needs the level of a typo in all blocks |
 
 What still merges has the evidence of one person: equal temporary names, a father and son under one number, a nickname pair.
+
+## A surname of 30% of persons
+
+At 1M persons, 8.2% of those with that surname shared a cluster with a stranger, and the estimated precision was 0.9965 against a true 0.9847. The model took the most frequent class
+to have a frequency of 0.25%, where it was 19%. The documented remedy, a refit, did nothing (8.3%): it raised that frequency 2.8 times.
+
+| factor on the class's frequency | merged | split | F1 | count error |
+|---|---|---|---|---|
+| 1 | 8.2% | 1.4% | 0.9900 | -0.45% |
+| 76, the true one | 3.8% | 1.8% | 0.9939 | +0.43% |
+| 400 | 1.9% | 2.8% | 0.9935 | +1.08% |
+| 2,000 | 0.96% | 4.1% | 0.9912 | +1.82% |
+
+So the true frequency does not reach 1%, and each further merge that is avoided costs about one split. The shipped model takes the goal's side: it counts the skew a second time where
+addresses conflict, for 1.00% and 4.3% on an unseen seed. Without that condition, a network without addresses would lose all links on common names.
+
+| how the linker learns the frequency | outcome |
+|---|---|
+| a fifth frequency class | rejected unbuilt. It names the surname of 30% of the records, and needs a new encoding version |
+| the sites report it | rejected unbuilt. An epoch would need its sites again |
+| from the class's share alone | only an upper bound: twenty surnames of 4.5% each would count as one of 90% |
+| namesakes at two addresses, as a difference in differences of both names' classes, if above 4 standard errors | failed. It missed six surnames of 5% and twenty of 4.5% even with all 2.3M records, where the sample has 300,000 |
+| **the difference between given-name classes alone, plus one standard error, below that upper bound** | chosen. The class's share decides whether it applies, and has no noise |
+
+The estimate is about 50 where 76 is true. The table in the docs used the expected counts of a sample of 300,000 records, so it omits that sample's noise, about a quarter of the estimate.
+Small networks, and so the public sets, are not affected. The sample precedes the first link of a large network, at about 15 core-s.
+
+## Ten times the persons
+
+A plain sample of 1M persons has no strangers, and 180M do not fit in one process. Strangers who are confused nearly always share a birth date. So we generated all 180M, kept those born
+in 160 days, and encoded them with name counts from the whole population. The same method with four years of 18M persons gave F1 0.9921 and +1.52%, where the full run has 0.9925 and +1.45%.
+
+The first slices were born in 1965, and had no twins, since the generator's children are younger. They suggested merging all who differ only in the given name. The table is for those born in 1990, on another seed than the search used.
+
+| change, cumulative | precision | recall | F1 | count error | false merges; splits, of all persons |
+|---|---|---|---|---|---|
+| places and names that grow (the recorded run without them had 0.975 and +3.0%) | 0.9907 | 0.9680 | 0.9792 | +2.12% | 0.92%; 3.04% |
+| a further block weighs half of the growth in bits | 0.9887 | 0.9740 | 0.9813 | +1.94% | 0.97%; 2.91% |
+| a shared part of a surname weighs less by the growth | 0.9898 | 0.9738 | 0.9817 | +2.08% | 0.86%; 2.95% |
+| the penalty of a merge stops at 5 pairs, not 16 | 0.9851 | 0.9793 | 0.9822 | +1.79% | 0.98%; 2.76% |
+
+| rejected, on the first slice | effect |
+|---|---|
+| the prior of 18M persons | count error +0.49%, but F1 stays at 0.980, and the persons who are merged with a stranger go from 1.6% to 3.6% |
+| address frequencies that fall with the population, so that records keep those passes | F1 +0.0001, count error -0.05 points, and more strangers in blocks |
+| 4 or 8 times the weight of an equal city or postal code | F1 unchanged or lower |
+| edges down to -9, -11 or -13 bits | no gain |
+| the same search at 18M | F1 0.9916 to 0.9923, but count error +1.50% to +1.74% |
+
+The goals are not met, at either size. With a perfect model, the blocks alone leave F1 0.9957 and +1.46% at 18M, and 0.9922 and +2.01% at 180M. They also cause 3 of the 4 points of
+lost deaths. Wider blocks are not affordable: at 180M, 2.4% of persons already share blocks with two or more strangers, against 0.44% at 18M. Graph matching was not run at that size.

@@ -269,7 +269,8 @@ class IncrementalLinkageTest {
         Generation base = linkage.generation;
         RowRange range = new RowRange(base, sites.getRowCounts(), epoch * 5_000_000L);
         Generation mixed = linkage.builder.mixer().mixRows(range, Mixer.createNonce());
-        linkage.publishDraft(linkage.builder.linkMixedRows(base, 0, mixed));
+        linkage.publishDraft(
+            linkage.builder.linkMixedRows(base, 0, mixed.discloseWithdrawals(Map.of())));
         ByteString model = linkage.generation.state().getModel();
         assertThat(linkage.readPersons().keySet()).isEqualTo(linkAllPairs(model));
         models.add(model);

@@ -44,14 +44,6 @@ public final class LinkJob {
    */
   private static final int TARGET_CHUNK_RECORDS = 16_384;
 
-  /**
-   * Each step of a search calls every linker. Above this many, chunks grow in proportion, up to
-   * {@link #MAX_CHUNK_SCALE} times, so that a call still carries enough keys.
-   */
-  private static final int LINKERS_PER_CHUNK_SCALE = 8;
-
-  private static final int MAX_CHUNK_SCALE = 4;
-
   /** A chunk's records vary, so the next one follows them only this fast. */
   private static final int MAX_CHUNK_GROWTH = 4;
 
@@ -173,10 +165,7 @@ public final class LinkJob {
             .build();
     int workerCount = responses.values().stream().mapToInt(linkers::countWorkers).sum();
     int chunkSize =
-        Math.clamp(
-            pendingSeeds.cardinality() / workerCount / 4,
-            MIN_CHUNK_SEEDS,
-            MAX_CHUNK_SEEDS * computeChunkScale(template));
+        Math.clamp(pendingSeeds.cardinality() / workerCount / 4, MIN_CHUNK_SEEDS, MAX_CHUNK_SEEDS);
     try (TaskGroup tasks = new TaskGroup()) {
       List<Future<Integer>> workers = new ArrayList<>();
       // Round-robin, so that the few chunks of a small job spread over the linkers.
@@ -189,10 +178,6 @@ public final class LinkJob {
       }
       TaskGroup.awaitResults(workers);
     }
-  }
-
-  private static int computeChunkScale(LinkerLinkRequest template) {
-    return Math.clamp(template.getShardMasksCount() / LINKERS_PER_CHUNK_SCALE, 1, MAX_CHUNK_SCALE);
   }
 
   /** Runs chunks on a linker until none is left or any worker failed, and returns their number. */
@@ -209,10 +194,7 @@ public final class LinkJob {
             linkers.callLinker(
                 linker, template.getShardMasksMap().keySet(), stub -> stub.link(request));
         addResponse(response);
-        double growth =
-            (double) TARGET_CHUNK_RECORDS
-                * computeChunkScale(template)
-                / response.getSearchedRecordCount();
+        double growth = (double) TARGET_CHUNK_RECORDS / response.getSearchedRecordCount();
         chunkSize =
             Math.clamp(
                 (long) (seeds.size() * Math.min(MAX_CHUNK_GROWTH, growth)),
