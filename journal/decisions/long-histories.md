@@ -39,6 +39,22 @@ One evaluation of a readmission rate on one dense chunk without cached matrices,
 So a limit of 10 sends up to a fifth more for long histories, because the network keeps 16 rows. The network's tie-breaking bits now start
 public in each merge, which saves episodes 3 to 5% of their bytes from 64 slots on.
 
+## Large expressions
+
+The gate limit still allowed one unit's circuit to have 400,000 gates, and each bucket compiles its own. Retained heap of one bucket's circuit, at 16 and 1,024 slots:
+
+| query | gates of a unit | MB |
+|---|---|---|
+| `limit: 100`, 24 `last` variables | 2,049 | 1, 3 |
+| 64 sums over windows | 7,743 | 3, 9 |
+| 30 maxima of products | 27,744 | 9, 14 |
+| 2,400 comparisons with the index record | 54,113 | 6, 14 |
+| a cohort of 400 products | 336,882 | 79, 79 |
+
+The last would take 1.5 GB and 35 core-s for 19 buckets, before its admission and for free. A lease's memory now includes an estimate from the plan, and a large program is compiled after the admission.
+Counting the layout's real buckets would be closer, but a researcher could then find their number by bisecting free refusals. Compiling the expressions over variables once for all buckets would
+remove most of this memory, and was not built. The estimate omits episodes, whose four definitions retain 10 MB at 1,024 slots and 67 MB at 65,536.
+
 ## Few persons in a chunk
 
 | option | outcome |

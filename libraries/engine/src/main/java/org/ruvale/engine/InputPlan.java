@@ -57,7 +57,7 @@ public record InputPlan(
    */
   record Estimate(long missingBytes, Set<HashCode> claimedColumns) {}
 
-  /** Compiles the chunks' circuits in parallel, unless they are cached. */
+  /** Compiles the chunks' circuits, unless they are cached. */
   static InputPlan create(LeasedChunks leased, QueryCircuit circuit, ShareInventory inventory) {
     Map<Chunk, ChunkInputs> inputsByChunk = new HashMap<>();
     SortedMap<Integer, List<Slice>> missingSlices = new TreeMap<>();
@@ -73,7 +73,10 @@ public record InputPlan(
               chunk.hasEmptySlots(leased.excludedSites()),
               derivedByChunk.getLast().keySet()));
     }
-    shapes.stream().distinct().toList().parallelStream().forEach(circuit::listRequiredColumns);
+    // A large program would take the common pool from other queries' permutations for many seconds.
+    if (!ProgramMemory.estimateMemory(leased.query().plan()).isLarge()) {
+      shapes.stream().distinct().toList().parallelStream().forEach(circuit::listRequiredColumns);
+    }
     for (int index = 0; index < shapes.size(); index++) {
       Chunk chunk = leased.chunks().get(index);
       Shape shape = shapes.get(index);
@@ -105,16 +108,19 @@ public record InputPlan(
    * Returns whether {@code leased} replicates at most {@code maxBytes}, even if nothing is cached.
    */
   static boolean fitsWithoutCache(LeasedChunks leased, QueryCircuit circuit, long maxBytes) {
-    long allColumnBytes =
-        leased.listSlices().stream().mapToLong(InputPlan::computePlaneBytes).sum()
-            * leased.columns().stream().mapToLong(Column::getPlaneCount).sum();
-    return allColumnBytes <= maxBytes
+    return countAllColumnBytes(leased) <= maxBytes
         || create(
                     leased,
                     circuit,
                     new ShareInventory(new SliceShareCache(0), leased, circuit.listDerivations()))
                 .missingBytes()
             <= maxBytes;
+  }
+
+  /** Returns an upper bound of {@link #missingBytes} that needs no compiled circuit. */
+  static long countAllColumnBytes(LeasedChunks leased) {
+    return leased.listSlices().stream().mapToLong(InputPlan::computePlaneBytes).sum()
+        * leased.columns().stream().mapToLong(Column::getPlaneCount).sum();
   }
 
   Estimate getEstimate(LeasedChunks leased) {

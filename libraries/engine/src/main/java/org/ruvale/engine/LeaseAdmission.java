@@ -2,6 +2,7 @@ package org.ruvale.engine;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -43,10 +44,14 @@ record LeaseAdmission(
     LoadedQuery query = leased.query();
     Supplier<ShareInventory> createInventory =
         () -> new ShareInventory(worker.sliceCache(), leased, query.circuit().listDerivations());
-    // This also compiles the circuit, which the three workers thus do at the same time.
+    ProgramMemory program = ProgramMemory.estimateMemory(query.plan());
+    // This also compiles a small program, which the three workers thus do at the same time.
     InputPlan.Estimate estimate =
-        runner.compute(() ->
-            InputPlan.create(leased, query.circuit(), createInventory.get()).getEstimate(leased));
+        program.isLarge()
+            ? new InputPlan.Estimate(InputPlan.countAllColumnBytes(leased), Set.of())
+            : runner.compute(() ->
+                InputPlan.create(leased, query.circuit(), createInventory.get())
+                    .getEstimate(leased));
     session.channel().exchangeHeapSizes();
     session.timer().endPhase("load");
 
@@ -61,7 +66,10 @@ record LeaseAdmission(
           inventory, AggregatorHello.getDefaultInstance(), Map.of(leader, choices));
       return new LeaseAdmission(session, inventory, choices, null);
     }
-    checkSize(runner, leased.replaceChunks(attempt.listLeasedChunks()));
+    program.checkSize(session.channel().getMinHeapBytes());
+    if (!program.isLarge()) {
+      checkSize(runner, leased, attempt);
+    }
     Scheduler.Ticket ticket =
         worker
             .scheduler()
@@ -72,9 +80,13 @@ record LeaseAdmission(
                     query.request().getBackground(),
                     leased.chunks().stream().mapToLong(Chunk::getPlaneBitCount).sum(),
                     estimate.missingBytes(),
+                    program.bytes(),
                     estimate.claimedColumns(),
                     session.channel().getMinHeapBytes()),
                 session.links());
+    if (program.isLarge()) {
+      checkSize(runner, leased, attempt);
+    }
     AggregatorHello choices =
         AggregatorHello.newBuilder()
             .setGeneration(Handshake.createGeneration())
@@ -142,7 +154,8 @@ record LeaseAdmission(
   }
 
   /** The caches do not count, so leases that pass before the debit also pass in a rerun. */
-  private static void checkSize(BatchRunner runner, LeasedChunks allLeases) {
+  private static void checkSize(BatchRunner runner, LeasedChunks leased, QueryAttempt attempt) {
+    LeasedChunks allLeases = leased.replaceChunks(attempt.listLeasedChunks());
     QueryCircuit circuit = allLeases.query().circuit();
     long minHeapBytes = runner.channel().getMinHeapBytes();
     long maxBytes = runner.worker().scheduler().getMaxQueryBytes(minHeapBytes);
@@ -154,7 +167,6 @@ record LeaseAdmission(
               .formatted(maxBytes >> 20));
     }
     // A fit with more units than a heap holds would compute nearly all again in each step.
-
     FitUnits.checkSize(
         allLeases.chunks().stream()
             .mapToLong(x -> circuit.countMinUnitBytes(x.getSlotCount(), x.liveWords().length))

@@ -60,6 +60,7 @@ public final class Scheduler {
    * What a lease is queued by. None of it depends on record values.
    *
    * @param missingBytes the size of the replicated shares that no cache has
+   * @param programBytes the size of the compiled circuits
    * @param claimedColumns the digests of the large columns that the lease will add to the cache
    */
   public record Request(
@@ -68,6 +69,7 @@ public final class Scheduler {
       boolean isBackground,
       long slotCount,
       long missingBytes,
+      long programBytes,
       Set<HashCode> claimedColumns,
       long minHeapBytes) {}
 
@@ -129,7 +131,7 @@ public final class Scheduler {
 
     /** Frees the memory of the shares that other queries have cached while this lease waited. */
     public void reduceMemory(long missingBytes) {
-      long weight = getMemoryWeight(missingBytes, request.minHeapBytes());
+      long weight = getMemoryWeight(missingBytes, request.programBytes(), request.minHeapBytes());
       memoryPermits.forEach(permit -> permit.reduceWeight(weight));
     }
 
@@ -159,7 +161,8 @@ public final class Scheduler {
     }
 
     private void awaitAdmission(SessionLinks links) {
-      long weight = getMemoryWeight(request.missingBytes(), request.minHeapBytes());
+      long weight =
+          getMemoryWeight(request.missingBytes(), request.programBytes(), request.minHeapBytes());
       boolean isLarge = weight > LARGE_LEASE_FACTOR * (limits.memoryBytes() / MAX_RUNNING_LEASES);
       try (MemoryWaiters.Waiter waiter = waiters.addWaiter(request.age())) {
         var _ =
@@ -213,9 +216,9 @@ public final class Scheduler {
   }
 
   /** Row-order shares and staging buffers together are about as large as the replicated shares. */
-  long getMemoryWeight(long bytes, long minHeapBytes) {
+  long getMemoryWeight(long shareBytes, long programBytes, long minHeapBytes) {
     return Math.clamp(
-        scaleBytes(2 * bytes, minHeapBytes),
+        scaleBytes(2 * shareBytes + programBytes, minHeapBytes),
         limits.memoryBytes() / MAX_RUNNING_LEASES,
         getLargeLeaseBytes());
   }

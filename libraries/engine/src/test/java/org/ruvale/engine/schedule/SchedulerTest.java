@@ -126,14 +126,14 @@ class SchedulerTest {
       Scheduler scheduler, long startMillis, boolean isSweep, long heapBytes) {
     QueryAge age = QueryAge.create(startMillis, isSweep, 0);
     return scheduler.admitLease(
-        new Scheduler.Request("study", age, isSweep, 0, 0, Set.of(), heapBytes), links);
+        new Scheduler.Request("study", age, isSweep, 0, 0, 0, Set.of(), heapBytes), links);
   }
 
   private CompletableFuture<Ticket> requestMemory(
       Scheduler scheduler, long startMillis, long bytes) {
     var request =
         new Scheduler.Request(
-            "other", new QueryAge(startMillis, 0), false, 0, bytes, Set.of(), HEAP_BYTES);
+            "other", new QueryAge(startMillis, 0), false, 0, bytes, 0, Set.of(), HEAP_BYTES);
     return supplyAsync(() -> scheduler.admitLease(request, links), Thread::startVirtualThread);
   }
 

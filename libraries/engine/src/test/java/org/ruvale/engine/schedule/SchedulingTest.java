@@ -184,7 +184,7 @@ class SchedulingTest {
 
     assertThat(scheduler.getMaxQueryBytes(heapBytes / 4))
         .isCloseTo(heapBytes / 4 * 34 / 100, withinPercentage(1));
-    assertThat(scheduler.getMemoryWeight(heapBytes / 100, heapBytes / 4))
+    assertThat(scheduler.getMemoryWeight(heapBytes / 100, 0, heapBytes / 4))
         .isCloseTo(heapBytes * 8 / 100, withinPercentage(1));
   }
 

@@ -26,6 +26,19 @@ public final class CostModel {
 
   /** Estimates the AND gates for each record, as if each record were a person of its own. */
   public static long estimateGatesPerRecord(Plan plan) {
+    int unitCount = plan.index() == null ? 1 : plan.index().limit();
+    long siteGates =
+        plan.columns().stream().mapToLong(x -> countGates(List.of(x.expression()))).sum();
+    return (estimateUnitGates(plan) + estimateTallyGates(plan.tabulation(), unitCount)) * unitCount
+        + (long) EPISODE_GATE_COUNT * plan.episodes().size()
+        + countSharedPlanes(plan)
+        + siteGates / PLAINTEXT_GATES_PER_SHARED_GATE;
+  }
+
+  /**
+   * Estimates the AND gates from one record to one unit, which a worker compiles for each bucket.
+   */
+  public static long estimateUnitGates(Plan plan) {
     Plan.Index index = plan.index();
     var expressions = new ArrayList<>(plan.tabulation().listExpressions());
     long unitGates = 0;
@@ -38,14 +51,7 @@ public final class CostModel {
       expressions.addAll(List.of(variable.filter(), variable.value()));
       unitGates += 1 + 2L * (getWidth(variable.value()) + getWidth(variable.orderKey()));
     }
-    int unitCount = index == null ? 1 : index.limit();
-    unitGates += countGates(expressions) + estimateTallyGates(plan.tabulation(), unitCount);
-    long siteGates =
-        plan.columns().stream().mapToLong(x -> countGates(List.of(x.expression()))).sum();
-    return unitGates * unitCount
-        + (long) EPISODE_GATE_COUNT * plan.episodes().size()
-        + countSharedPlanes(plan)
-        + siteGates / PLAINTEXT_GATES_PER_SHARED_GATE;
+    return unitGates + countGates(expressions);
   }
 
   /** Estimates the AND gates of all Newton steps for one unit. */
