@@ -53,6 +53,23 @@ pair of operators, 20 ms. A lone query's median was 2.3 s, against 2.6 s on real
 The heaviest queries are the p99, so nothing should demote them. With such links, a window of 9 times the default gained nothing over 2.4 times. On 70 of the queries, the default window
 had a p99 of 6.9 s against 6.3 s with those links, and of 7.9 s against 10.5 s with equally shared ones.
 
+## Messages in sequence outside the circuits
+
+Counted from the code, for a query whose leases wait for nothing, as one-way delays between operators.
+
+| step | before | now |
+|---|---|---|
+| the lease reaches the workers | 1 | 1 |
+| heap sizes; the leader's hello; the followers' hellos | 3, after the compilation | 2, beside the sites' scans |
+| the sites' shares | 2, after the hellos | 2, from the start, beside the compilation |
+| the standby votes; the holders' digests | 2 | 2 |
+| a stage's start signal, twice | 2 | 2 |
+| fetched, the debit in control, its announcement and its confirmation | beside the selection | the same |
+| the output shares | 1 | 1 |
+
+On separate machines, a lone query spent 0.06 s in `load` and `queue` before its 0.18 s of `fetch`, and the slowest under load 0.19 s. The prefetch can hide those; its gain was not measured.
+Admitting with the last known heap sizes would save one more delay of about 170, and was not built.
+
 ## Batches
 
 The harness at 42M records showed 8 to 12 batches for most queries, but 15 and 24 for two heavy ones. With a window of 12, the one with 15 had 407 rounds in sequence, where

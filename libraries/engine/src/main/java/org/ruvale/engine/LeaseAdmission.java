@@ -52,7 +52,7 @@ record LeaseAdmission(
             : runner.compute(() ->
                 InputPlan.create(leased, query.circuit(), createInventory.get())
                     .getEstimate(leased));
-    session.channel().exchangeHeapSizes();
+    session.channel().receiveHeapSizes();
     session.timer().endPhase("load");
 
     var handshake =

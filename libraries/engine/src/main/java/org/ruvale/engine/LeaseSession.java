@@ -5,10 +5,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.engine.CohortPlanner.Selected;
+import org.ruvale.engine.column.Column;
 import org.ruvale.engine.layout.Chunk;
+import org.ruvale.engine.layout.Slice;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.node.Failpoints;
 import org.ruvale.wire.AggregatorEvent;
@@ -64,9 +67,11 @@ final class LeaseSession {
 
   /** Evaluates the leased chunks, keeps their sums until the answer, and improves the caches. */
   void run() {
+    channel.sendHeapSize();
     LoadedQuery query = channel.awaitResult(attempt.getQuery());
     LeasedChunks leased = worker.chunks().loadChunks(query, lease, session.links());
     chunks = leased.chunks();
+    prefetchFilters(leased);
     BatchRunner runner = session.createRunner(query, Math.max(1, lease.getRowOwnersCount()));
     LeaseAdmission admission = LeaseAdmission.admitLease(session, runner, leased, lease, attempt);
     timer.endPhase("queue");
@@ -114,6 +119,23 @@ final class LeaseSession {
     timer.restartTrace();
     buildDerivations(leased, planned, admission);
     timer.endPhase("derive");
+  }
+
+  /**
+   * Lets the sites scan while the circuit is compiled and the lease is admitted. Only the circuit
+   * tells which wide columns it needs, but a narrow one is a filter or a level, which it does need.
+   */
+  private void prefetchFilters(LeasedChunks leased) {
+    var inventory = new ShareInventory(worker.sliceCache(), leased, List.of());
+    List<Slice> slices = leased.listSlices();
+    List<Column> columns =
+        IntStream.range(0, leased.columns().size())
+            .filter(index ->
+                !slices.isEmpty() && slices.stream().noneMatch(x -> inventory.hasPlanes(index, x)))
+            .mapToObj(leased.columns()::get)
+            .filter(column -> !column.isWide() && column.absentParty() != channel.getPartyIndex())
+            .toList();
+    attempt.getShares().prefetchColumns(session, leased.query(), columns, rowOwners);
   }
 
   private ShareSource.FetchedRows fetchMissingColumns(LeasedChunks leased, InputPlan plan) {

@@ -35,7 +35,8 @@ record ReleaseSession(
     LoadedQuery query = channel.awaitResult(attempt.getQuery());
     boolean isFirstTriple = session.assignment().isFirstTriple();
     // The three workers agree on the winners while the leases run.
-    channel.exchangeHeapSizes();
+    channel.sendHeapSize();
+    channel.receiveHeapSizes();
     var _ =
         new Handshake(query.extendDigest(release, new byte[0]), channel)
             .exchangeHellos(AggregatorHello.getDefaultInstance(), Map.of());

@@ -3,10 +3,18 @@ package org.ruvale.engine;
 import java.util.List;
 import java.util.Map;
 import org.ruvale.config.NodeDescriptor;
+import org.ruvale.engine.column.Column;
 import org.ruvale.engine.layout.Slice;
 
 /** This operator's 2-of-2 shares of the sites' columns, for the leases of one attempt. */
 public interface ShareSource {
+  /**
+   * Starts to get {@code columns}, which a later {@link #fetchColumns} will probably need. It
+   * neither waits nor fails.
+   */
+  void prefetchColumns(
+      Session session, LoadedQuery query, List<Column> columns, List<NodeDescriptor> rowOwners);
+
   /**
    * Waits for the columns that {@code plan} lacks, or throws a {@code SessionFailure}. All three
    * workers call it at the same step, so it may communicate over the session's channel.

@@ -38,17 +38,22 @@ public final class TripleChannel {
     keys = sessionKeys;
   }
 
-  /** Sends a follower's heap size to the leader, or receives both. It precedes the hellos. */
-  void exchangeHeapSizes() {
+  /** Sends a follower's heap size to the leader. It precedes the hellos. */
+  void sendHeapSize() {
+    if (!assignment.isLeader()) {
+      controlLink
+          .getStream(assignment.getLeaderPeer())
+          .sendMessage(Longs.toByteArray(minHeapBytes));
+    }
+  }
+
+  /** On the leader, receives both followers' heap sizes. */
+  void receiveHeapSizes() {
     if (assignment.isLeader()) {
       for (Peer peer : Peer.values()) {
         long peerBytes = Longs.fromByteArray(controlLink.getStream(peer).receiveMessage());
         minHeapBytes = Math.min(minHeapBytes, peerBytes);
       }
-    } else {
-      controlLink
-          .getStream(assignment.getLeaderPeer())
-          .sendMessage(Longs.toByteArray(minHeapBytes));
     }
   }
 

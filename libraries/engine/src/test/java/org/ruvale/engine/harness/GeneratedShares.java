@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.engine.InputPlan;
 import org.ruvale.engine.LeasedChunks;
+import org.ruvale.engine.LoadedQuery;
 import org.ruvale.engine.Session;
 import org.ruvale.engine.ShareSource;
 import org.ruvale.engine.column.Column;
@@ -40,6 +41,10 @@ record GeneratedShares(int partyIndex) implements ShareSource {
           return planesByColumn;
         };
   }
+
+  @Override
+  public void prefetchColumns(
+      Session session, LoadedQuery query, List<Column> columns, List<NodeDescriptor> rowOwners) {}
 
   @Override
   public void dropRows() {}

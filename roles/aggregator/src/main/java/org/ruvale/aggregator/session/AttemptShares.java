@@ -12,8 +12,10 @@ import org.ruvale.engine.QueryAttempt;
 import org.ruvale.engine.Session;
 import org.ruvale.engine.ShareSource;
 import org.ruvale.engine.TripleChannel;
+import org.ruvale.engine.column.Column;
 import org.ruvale.engine.layout.SliceRows;
 import org.ruvale.wire.AggregatorSliceRowsKey;
+import org.ruvale.wire.ControlWatermark;
 
 /**
  * The sites' rows of one attempt, for this worker's leases and for the workers whose row owner it
@@ -29,6 +31,11 @@ record AttemptShares(
     CompletableFuture<SessionFetches> fetches,
     Map<AggregatorSliceRowsKey, SliceRows> sliceRows)
     implements ShareSource {
+  /**
+   * Prefetched rows precede their lease's admission. This much is 25 planes of 42M rows at 6.7 GB.
+   */
+  private static final long MAX_PREFETCHED_BYTES = Runtime.getRuntime().maxMemory() / 50;
+
   static AttemptShares create(
       RowSources sources, CompletableFuture<LoadedQuery> query, GatewayCall call) {
     Runnable checkOpen =
@@ -42,6 +49,27 @@ record AttemptShares(
         query,
         query.thenApply(loaded -> new SessionFetches(sources.store(), loaded, checkOpen)),
         new ConcurrentHashMap<>());
+  }
+
+  @Override
+  public void prefetchColumns(
+      Session session, LoadedQuery query, List<Column> columns, List<NodeDescriptor> rowOwners) {
+    // A site with standby shares may not be asked at all.
+    List<ControlWatermark> sites =
+        sources
+            .client()
+            .groupSites(query.epoch(), query.watermarks(), rowOwners)
+            .getOrDefault(session.worker().self(), List.of())
+            .stream()
+            .filter(site -> !sources.contributions().standby().hasShares(site))
+            .toList();
+    long bitCount =
+        sites.stream().mapToLong(ControlWatermark::getRowCount).sum()
+            * ColumnGroup.countPlanes(columns);
+    if (bitCount > 0 && bitCount / Byte.SIZE <= MAX_PREFETCHED_BYTES) {
+      // A site that is known to be down fails only this future, and again in fetchColumns.
+      var _ = fetches.thenAccept(x -> x.fetchColumns(sites, columns));
+    }
   }
 
   @Override

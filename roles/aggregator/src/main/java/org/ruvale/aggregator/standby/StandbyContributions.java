@@ -27,6 +27,10 @@ public record StandbyContributions(
     NodeContext context, StandbyStore store, Executor computeThreads) {
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  public boolean hasShares(ControlWatermark site) {
+    return store.findShares(site.getSite()).isPresent();
+  }
+
   public Fallback createFallback(
       LeasedChunks leased, List<Column> columns, TripleChannel channel, SiteFetches fetches) {
     return new Fallback(this, leased, columns, channel, fetches);
