@@ -74,3 +74,4 @@ Admitting with the last known heap sizes would save one more delay of about 170,
 
 The harness at 42M records showed 8 to 12 batches for most queries, but 15 and 24 for two heavy ones. With a window of 12, the one with 15 had 407 rounds in sequence, where
 two similar queries with 9 and 12 batches had about 215. A stage now has 12 batches, or a multiple of that, and the largest start first.
+A first limit of 64 MB for a batch assumed that passes bound its memory. They do not bound its compaction, so the limit is 40 MB, about what the earlier rounding allowed.

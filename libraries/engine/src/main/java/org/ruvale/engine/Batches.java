@@ -12,8 +12,8 @@ final class Batches {
   /** A batch of less work costs more in messages than its thread gains. */
   private static final long MIN_BATCH_BYTES = 2 << 20;
 
-  /** A batch of more work needs several passes, so it would save no rounds. */
-  private static final long MAX_BATCH_BYTES = 64 << 20;
+  /** A batch compacts all of its chunks at once, so its memory grows with its work. */
+  private static final long MAX_BATCH_BYTES = 40 << 20;
 
   /**
    * The default window. One batch more would wait for another, and so double the stage's rounds.

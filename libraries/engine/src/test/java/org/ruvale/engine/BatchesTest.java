@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BatchesTest {
   /** Each of three groups has 20 items. */
   @ParameterizedTest
-  @CsvSource({"0, 3", "102400, 3", "1048576, 12", "12582912, 12", "16777216, 24", "1073741824, 60"})
+  @CsvSource({"0, 3", "102400, 3", "1048576, 12", "8388608, 12", "9437184, 24", "1073741824, 60"})
   void batchesFillWholeWindowsAndHaveEachItemOnce(long itemBytes, int expectedCount) {
     List<Integer> items = IntStream.range(0, 60).boxed().toList();
     List<List<Integer>> batches = Batches.packGroups(Lists.partition(items, 20), _ -> itemBytes);
