@@ -54,7 +54,7 @@ The figures are medians of seeds 11 to 15, static → tasks.
 
 ## Repeated divisions
 
-Workers cache row counters by a lease's set of slices, and nearly every division was new. Rounding the quotas would still change all leases whenever one triple's rate
+Workers cached row counters by a lease's set of slices, and nearly every division was new. The counters are gone since, but a chunk's shares and matrices are still cold on a home that seldom gets it. Rounding the quotas would still change all leases whenever one triple's rate
 crosses a step. So a gateway repeats a recent division that is nearly as fast. Means of five seeds, 600 s at half of the capacity; the simulation has no caches, and so shows only the cost.
 
 | tolerance | new leases at 2, 8, 20 triples | mean wait, s |

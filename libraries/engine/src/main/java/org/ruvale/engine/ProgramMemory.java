@@ -34,7 +34,7 @@ record ProgramMemory(long bytes) {
       throw new SessionFailure(
           Kind.SHARD_TOO_LARGE,
           "The query's expressions need about %d MB, and each available worker has %d MB for them"
-              .formatted(bytes >> 20, minHeapBytes / HEAP_DIVISOR >> 20));
+              .formatted(bytes >> 20, (minHeapBytes / HEAP_DIVISOR) >> 20));
     }
   }
 }

@@ -12,11 +12,12 @@ import java.util.Map;
 import java.util.function.Function;
 
 /**
- * The last divisions of whole queries in each group. Workers cache what they derive from a lease's
- * set of slices, so a repeated division is cheaper than a slightly better one. Not thread-safe.
+ * The last divisions of whole queries in each group. Workers cache the shares and matrices of the
+ * chunks that they have evaluated, so a repeated division is cheaper than a slightly better one.
+ * Not thread-safe.
  */
 final class RecentDivisions {
-  /** A worker's cache of row counters holds those of about ten leases, from two gateways. */
+  /** With this many, 7% of the leases of two triples are new. */
   private static final int MAX_DIVISION_COUNT = 4;
 
   /**
