@@ -15,11 +15,12 @@ import java.util.Arrays;
 public record Bucket(
     int slotCount, int firstPersonIndex, long[] personIds, short[] siteIndexes, int[] rowIndexes) {
   private static final int LARGEST_EXACT_SLOT_COUNT = 8;
-  private static final int LARGEST_FINE_SLOT_COUNT = 64;
+  private static final int LARGEST_FINE_SLOT_COUNT = 512;
 
   /**
    * Returns the slot count for a person with {@code recordCount} records: 1 to 8, 10, 12, 16, 24,
-   * 32, 48, 64, and then powers of two. Each distinct slot count costs the circuit its own rounds.
+   * 32, 48, 64, 96, 128, 192, 256, 384, and then powers of two. Each distinct slot count costs the
+   * circuit its own rounds.
    */
   public static int computeSlotCount(int recordCount) {
     if (recordCount <= LARGEST_EXACT_SLOT_COUNT) {

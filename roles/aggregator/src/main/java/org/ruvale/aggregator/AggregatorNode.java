@@ -63,7 +63,7 @@ public final class AggregatorNode implements RoleServer {
   /**
    * The settings on which all workers of the network must agree.
    *
-   * @param batchSlotCount the most persons of a chunk, and half of its most slots
+   * @param batchSlotCount the most persons of a chunk, which also bounds its slots
    */
   public record NetworkSettings(int batchSlotCount) {
     public static final NetworkSettings DEFAULT =

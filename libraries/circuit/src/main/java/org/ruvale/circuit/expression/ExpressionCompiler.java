@@ -83,7 +83,7 @@ public final class ExpressionCompiler {
       case EQUAL -> OffsetVector.of(compileEqual(node.getOperand(0), node.getOperand(1)));
       case SELECT -> select(operands.get(0).toBit(), operands.get(1), operands.get(2), range);
       case MIN, MAX -> {
-        Bit less = compileLess(node.getOperand(0), node.getOperand(1));
+        Bit less = compileLess(skipInnerBound(node), node.getOperand(1));
         Bit takesFirst = node.getOperator() == Operator.MIN ? less : less.not();
         yield select(takesFirst, operands.get(0), operands.get(1), range);
       }
@@ -93,6 +93,21 @@ public final class ExpressionCompiler {
       case YEAR -> compileValue(Calendar.expandYear(node.getOperand(0))).normalize(range, goal);
       case MONTH -> compileValue(Calendar.expandMonth(node.getOperand(0))).normalize(range, goal);
     };
+  }
+
+  /**
+   * Returns what a minimum compares with its second operand. For a clamp, that is the unclamped
+   * value, so that both bounds are compared in the same rounds.
+   */
+  private static Expression skipInnerBound(Expression extremum) {
+    Expression inner = extremum.getOperand(0);
+    Expression bound = extremum.getOperand(1);
+    boolean isClamp =
+        inner.getOperator() == Operator.MAX
+            && inner.getOperand(1).isConstant()
+            && bound.isConstant()
+            && inner.getRange().min() < bound.getRange().min();
+    return isClamp ? inner.getOperand(0) : inner;
   }
 
   private Bit compileLess(Expression left, Expression right) {

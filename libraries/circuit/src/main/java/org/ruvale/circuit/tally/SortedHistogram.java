@@ -56,8 +56,10 @@ final class SortedHistogram {
     }
     BitVector key = new CellCode(digits).computeIndex();
     var protocol = new SortedCounts(key.getWidth(), cellIndexes.length);
-    long sortBits =
-        protocol.estimateSentBitsPerLane() + (long) key.getWidth() * (digits.size() - 1);
+    // Appending a digit to the key takes about one addition, or none for a power of two.
+    long additionCount =
+        digits.stream().skip(1).filter(digit -> Integer.bitCount(digit.levelCount()) > 1).count();
+    long sortBits = protocol.estimateSentBitsPerLane() + key.getWidth() * additionCount;
     return sortBits < (1 - MIN_SAVING) * parityBits
         ? Optional.of(new Keyed(new SortedHistogram(protocol, basis, cellIndexes), key.bits()))
         : Optional.empty();

@@ -32,7 +32,7 @@ public final class EpochLayout {
   private final Map<Integer, Chunk> loadedChunks = new ConcurrentHashMap<>();
   private final Map<List<Integer>, ShardLayout> shardsByChunkIndexes = new ConcurrentHashMap<>();
 
-  /** Cuts the segments into chunks of up to twice {@code batchSlotCount} slots. */
+  /** Cuts the segments into chunks of up to {@code batchSlotCount} persons. */
   EpochLayout(Map<SegmentFile, BitSet> liveMasks, int batchSlotCount, SliceLoader loader) {
     this.liveMasks = liveMasks;
     this.batchSlotCount = batchSlotCount;

@@ -14,14 +14,20 @@ import org.ruvale.layout.SegmentFile.BucketHeader;
 record SliceRange(
     SegmentFile segment, BucketHeader bucket, int firstPerson, int personCount, int shardKey) {
   /**
-   * Cuts each bucket into equal slices of at most {@code maxPersonCount} persons and twice as many
-   * slots, or of 64 persons.
+   * Each slice's capacity has a padding of 857 persons or more, whatever their slots. So slices of
+   * long histories grow to hold this part of the most persons.
    */
+  private static final int LONG_HISTORY_DIVISOR = 32;
+
+  /** Bounds that growth, and so a chunk's memory: one plane's two shares then take 2 MiB. */
+  private static final long MAX_GROWN_SLOT_COUNT = 1 << 23;
+
+  /** Cuts each bucket into equal slices of at most {@link #computeMaxWordCount} words. */
   static List<SliceRange> divideSegment(SegmentFile segment, int maxPersonCount) {
     List<SliceRange> ranges = new ArrayList<>();
     int firstKey = Byte.toUnsignedInt(segment.getDigest().byteAt(0));
     for (BucketHeader bucket : segment.listBuckets()) {
-      int maxWordCount = Math.max(1, 2 * maxPersonCount / Math.max(2, bucket.slotCount()) / 64);
+      int maxWordCount = computeMaxWordCount(bucket.slotCount(), maxPersonCount);
       int step =
           divideEvenly(Math.ceilDiv(bucket.personCount(), Long.SIZE), maxWordCount) * Long.SIZE;
       for (int first = 0; first < bucket.personCount(); first += step) {
@@ -30,6 +36,19 @@ record SliceRange(
       }
     }
     return ranges;
+  }
+
+  /**
+   * Returns the words of at most {@code maxPersonCount} persons and twice as many slots, or up to
+   * eight times as many for long histories; at least one.
+   */
+  static int computeMaxWordCount(int slotCount, int maxPersonCount) {
+    long grownSlotCount =
+        Math.min(
+            (long) maxPersonCount / LONG_HISTORY_DIVISOR * slotCount,
+            Math.min(8L * maxPersonCount, MAX_GROWN_SLOT_COUNT));
+    long maxSlotCount = Math.max(2L * maxPersonCount, grownSlotCount);
+    return Math.clamp(maxSlotCount / Math.max(2, slotCount) / Long.SIZE, 1, Integer.MAX_VALUE);
   }
 
   /** Returns the size of the fewest equal parts of at most {@code maxSize}. */

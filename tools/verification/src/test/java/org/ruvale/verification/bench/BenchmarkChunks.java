@@ -45,8 +45,8 @@ final class BenchmarkChunks {
     List<Chunk> chunks = new ArrayList<>();
     (IS_EHR ? countEhrPersonsBySlotCount() : countPersonsBySlotCount())
         .forEach((slotCount, personCount) -> {
-          int chunkCount =
-              (int) Math.ceil(personCount * Math.max(2, slotCount) / 2 / MAX_CHUNK_PERSONS);
+          int maxSlotCount = MAX_CHUNK_PERSONS * Math.clamp(slotCount / 32, 2, 8);
+          int chunkCount = (int) Math.ceil(personCount * Math.max(2, slotCount) / maxSlotCount);
           int wordCount = (int) Math.ceil(personCount / chunkCount / Long.SIZE);
           double share =
               sharesBySlotCount.floorEntry(Math.min(slotCount, MAX_SAMPLED_SLOT_COUNT)).getValue();
