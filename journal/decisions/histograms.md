@@ -65,3 +65,21 @@ arrays cannot be aligned, so it was not pursued.
 
 The inverse transform divides by a power of two, which additive shares cannot do locally. Partial
 totals therefore stay in the parity basis, and the release divides once, for 9 more rounds.
+
+## Counts by a sort
+
+Five of the ten heaviest of 200 standard queries were histograms of 1,200 to 3,300 cells, with up to 1,065 bits a unit. The [sort of grouped sums](grouped-sums.md) already
+places a sentinel behind each key, so a count needs no column: it is the distance between two sentinels. Lifting their positions from 14 bits to 64 costs 54 bits for each.
+
+| cells | parities, bits a unit | sort |
+|---|---|---|
+| 2,048 | 688 | 575 |
+| 2,584 | 900 | 675 |
+| 2,640 | 925 | 625 |
+
+The sort takes about 25 more rounds, so it is chosen where it saves 15%. Two partitions were priced on paper against it, for 2,048 cells, and not built:
+
+| partition | bits a unit | why not |
+|---|---|---|
+| by a keyed hash into 16 buckets, whose padded sizes open | about 180 | a bucket needs 1,750 dummies in each chunk, so it pays only above 60,000 units a chunk, a cohort of about 10%. Every query of many cells would pay another epsilon of 0.025, before its cohort is known |
+| by the high digit into bins of one public size, filled with secret dummies | about 230 | it opens nothing that depends on data, but assigning the bins takes 60 to 100 more rounds. That is most of the time that the bytes save at 1 Gbit/s. It would save about 4 MB of a mean query, and 40 of the heaviest 5% |

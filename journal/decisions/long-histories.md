@@ -84,4 +84,4 @@ For 19 persons it rose, from 0.09 to 0.24 s in single cold runs, which the 13 MB
 
 `LongHistoryTest` runs five such queries at once beside a patient with 20,000 records, on workers with 1 GB, and checks them against the oracle.
 
-Left over: slot counts above 64 are powers of two, so up to half of a long history's slots are padding.
+Left over: slot counts above 64 are powers of two, so up to half of a long history's slots are padding. [Later](record-circuits.md#long-histories), that bound became 512.

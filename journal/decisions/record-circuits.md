@@ -18,6 +18,7 @@ measures 92.9 on its 100 queries. Cells are MB from one party / rounds of the de
 | narrow dates; only the planes that are read are moved; the anchor is the tournament's key | 79.4 / 88 | 29.9 / 82 | 382 / 94 |
 | carry-skip adders in place of logarithmic ones; carry-save sums | 79.6 / 87 | 29.9 / 81 | 384 / 89 |
 | 120 kB for each round above 75, instead of 60 kB above 85 | 82.3 / 82 | 31.1 / 76 | 391 / 81 |
+| [large histograms by a sort](histograms.md#counts-by-a-sort), without the logistic's 2,048 cells, which were mispriced at first | 81.3 / 82 | 31.1 / 76 | 376 / 81 |
 
 ## Comparisons
 
@@ -63,3 +64,47 @@ No price goes much lower, because first member's passes take 36 to 46 of those r
 
 Bundles of 8 persons were expected to save 1 to 2 MB in sparse chunks. In place of other sizes they saved 0.1 MB. Beside them they cost 1.7 MB and 3 rounds, since twelve schedules
 must share the overflow probability, and each then needs another pass. They were not kept.
+
+## Smaller changes
+
+| change | gain by itself |
+|---|---|
+| a clamp compares both bounds with the unclamped value | a mean of sums sends 93 MB instead of 98, in 10 fewer rounds; a regression 103 instead of 107. For every comparison of a clamped value it cost survival 4 MB, since that value is narrower |
+| a sum of products counts its overflows in up to 4,096 lanes, not in one for each pair | up to 15 rounds of a small tally, by calculation |
+| the block comparator for constants with many runs | it lost the subtrees that windows share: 45 bits instead of 40 for three bounds. Reverted |
+
+These were priced on 100 queries, which then sent 75.9 MB, and were not built:
+
+| idea | MB | note |
+|---|---|---|
+| group counts that need not be distinct primes | 75.3 | a bound on what a search for small capacities could gain |
+| schedules for the capacity less half the mean padding | 74.4 | needs a joint bound on the padding and the overflow |
+| a round key with the number of passes | | a batch waits for its most passes and then its deepest circuit, but that adds only one round |
+
+## Long histories
+
+On the EHR population a query had sent 426 MB, and evaluated 46M of 58M slots even for a rare code. A chunk of persons with 512 slots held 4,096 of them, and its padding is 857 to 4,300.
+These are the planner's sums for 40 queries on 213,000 persons, without the 11 longest histories, after the changes above.
+
+| slot counts above 64 | most slots of a chunk | all | lighter half |
+|---|---|---|---|
+| powers of two | 2M | 426 | 289 |
+| also 96, 192 and 384 | 2M | 358 | 242 |
+| powers of two | 4M | 367 | 228 |
+| powers of two | 8M | 312 | 153 |
+| powers of two | 32M | 274 | 94 |
+| **also 96, 192 and 384** | **8M** | 277 | 147 |
+
+A chunk is the unit of scheduling and of a batch's memory, so it stays at 8M slots. Existing segments keep their slot counts until they are merged.
+
+That is still 3.4 times the standard population's bytes, and 563 MB for the heaviest two. Those select most persons, so they evaluate 49M slots at about 90 bits each. Only records
+in date order would change that: the first candidate would cost 2 bits a slot, and a window a search for each person. That needs a cached secret permutation for each person, and its checks.
+
+## What stands in the way
+
+| part of 81 MB | why it stays |
+|---|---|
+| records, 30 | 45 to 100 bits for each evaluated slot. Cached matrices for all usual windows and up to 8 slots would save about 17 MB, but by calculation cost 8 GB to build, or 500 queries |
+| moving rows, 25 | at least 3 bits for each bit of a member, and more in sparse chunks, which trade outputs for cheaper passes |
+| tallies, 14 | over half is in the heaviest 5% |
+| passes, 12 | 1.4 bits for each bundle in each of 6 to 8 passes, whatever the cohort |
