@@ -14,7 +14,7 @@ import org.ruvale.mpc.sum.SortedCounts;
 
 /** A histogram whose units are sorted by their cell, which is cheaper for many cells. */
 final class SortedHistogram {
-  /** A sort takes about 25 more rounds, so it must save this part of the bytes. */
+  /** A sort takes 25 more rounds and more processor time; see journal/decisions/histograms.md. */
   private static final double MIN_SAVING = 0.15;
 
   final SortedCounts protocol;

@@ -33,9 +33,8 @@ final class BlockShuffle {
   /** Takes any additive shares. The result's are zeros at the last party. */
   <T> T unshuffleShares(Ring<T> ring, T shares) {
     T moved = moveShare(ring, shares, FIRST, MIDDLE, LAST);
-    moved =
-        moveShare(ring, permuteShare(ring, moved, invertOrder(secondOrder)), LAST, FIRST, MIDDLE);
-    return permuteShare(ring, moved, invertOrder(firstOrder));
+    moved = moveShare(ring, unpermuteShare(ring, moved, secondOrder), LAST, FIRST, MIDDLE);
+    return unpermuteShare(ring, moved, firstOrder);
   }
 
   /** Adds the sender's share to the receiver's, under a mask that the third party subtracts. */
@@ -57,6 +56,10 @@ final class BlockShuffle {
     return order.length == 0 ? share : ring.gatherElements(share, order);
   }
 
+  private static <T> T unpermuteShare(Ring<T> ring, T share, int[] order) {
+    return order.length == 0 ? share : ring.scatterElements(share, order);
+  }
+
   private static int[] drawOrder(SortParty party, Role opener, int length, int blockSize) {
     if (!party.hasRole(opener) && !party.hasRole(MIDDLE)) {
       return UNKNOWN_ORDER;
@@ -70,13 +73,5 @@ final class BlockShuffle {
       }
     }
     return order;
-  }
-
-  private static int[] invertOrder(int[] order) {
-    int[] inverse = new int[order.length];
-    for (int index = 0; index < order.length; index++) {
-      inverse[order[index]] = index;
-    }
-    return inverse;
   }
 }

@@ -3,11 +3,13 @@ package org.ruvale.mpc.sort;
 import static org.ruvale.mpc.sort.Ring.POSITIONS;
 import static org.ruvale.mpc.sort.Ring.POSITION_MASK;
 import static org.ruvale.mpc.sort.Ring.POSITION_WIDTH;
+import static org.ruvale.mpc.sort.Ring.SPECIES;
 import static org.ruvale.mpc.sort.SortParty.Role.FIRST;
 import static org.ruvale.mpc.sort.SortParty.Role.LAST;
 import static org.ruvale.mpc.sort.SortParty.Role.MIDDLE;
 
 import java.util.Arrays;
+import jdk.incubator.vector.ShortVector;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.sort.SortParty.Role;
 
@@ -96,8 +98,10 @@ record RadixPass(SortParty party, int blockSize) {
     short[][] differences = new short[COLUMN_COUNT][opened.length];
     short[] positions = new short[opened.length];
     int[] order = listByPosition(opened);
+    long[] counters = new long[blockSize];
     for (int start = 0; start < opened.length; start += blockSize) {
-      countBlock(opened, oneHots, order, start, positions, differences);
+      countBlock(opened, oneHots, order, start, counters);
+      unpackCandidates(opened, counters, start, positions, differences);
     }
     addProducts(positions, oneHots, differences);
     for (short[] difference : differences) {
@@ -111,31 +115,34 @@ record RadixPass(SortParty party, int blockSize) {
     return positions;
   }
 
-  /** Writes each element's position if r is 0, and the differences to it for the other r. */
+  /** Writes each element's position for each digit to {@code counters}. */
   private void countBlock(
-      short[] opened,
-      short[][] oneHots,
-      int[] order,
-      int start,
-      short[] positions,
-      short[][] differences) {
+      short[] opened, short[][] oneHots, int[] order, int start, long[] counters) {
     long one = party.hasRole(FIRST) ? 1 : 0;
     long totals = 0;
-    for (int index = start; index < start + blockSize; index++) {
-      totals =
-          (totals + swapCounters(packOneHot(oneHots, index, one), opened[index])) & COUNTER_MASK;
+    for (int offset = 0; offset < blockSize; offset++) {
+      int index = start + offset;
+      counters[offset] = swapCounters(packOneHot(oneHots, index, one), opened[index]);
+      totals = (totals + counters[offset]) & COUNTER_MASK;
     }
     long nextPositions = totals * PREFIX_SUM_FACTOR & COUNTER_MASK;
     for (int position = start; position < start + blockSize; position++) {
-      int index = order[position];
-      long candidates = swapCounters(nextPositions, opened[index]);
+      int offset = order[position] - start;
+      long oneHot = counters[offset];
+      counters[offset] = nextPositions;
+      nextPositions = (nextPositions + oneHot) & COUNTER_MASK;
+    }
+  }
+
+  /** Writes each element's position if r is 0, and the differences to it for the other r. */
+  private void unpackCandidates(
+      short[] opened, long[] counters, int start, short[] positions, short[][] differences) {
+    for (int index = start; index < start + blockSize; index++) {
+      long candidates = swapCounters(counters[index - start], opened[index]);
       positions[index] = (short) candidates;
-      for (int column = 0; column < COLUMN_COUNT; column++) {
-        differences[column][index] =
-            (short) ((candidates >>> (Short.SIZE * (column + 1))) - candidates);
-      }
-      nextPositions += swapCounters(packOneHot(oneHots, index, one), opened[index]);
-      nextPositions &= COUNTER_MASK;
+      differences[0][index] = (short) ((candidates >>> 16) - candidates);
+      differences[1][index] = (short) ((candidates >>> 32) - candidates);
+      differences[2][index] = (short) ((candidates >>> 48) - candidates);
     }
   }
 
@@ -165,7 +172,14 @@ record RadixPass(SortParty party, int blockSize) {
     for (int column = 0; column < COLUMN_COUNT; column++) {
       short[] left = lefts[column];
       short[] right = rights[column];
-      for (int index = 0; index < sums.length; index++) {
+      int index = 0;
+      for (; index < SPECIES.loopBound(sums.length); index += SPECIES.length()) {
+        ShortVector.fromArray(SPECIES, left, index)
+            .mul(ShortVector.fromArray(SPECIES, right, index))
+            .add(ShortVector.fromArray(SPECIES, sums, index))
+            .intoArray(sums, index);
+      }
+      for (; index < sums.length; index++) {
         sums[index] += (short) (left[index] * right[index]);
       }
     }

@@ -1,11 +1,16 @@
 package org.ruvale.mpc.sort;
 
 import java.lang.foreign.MemorySegment;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 
 /** The additive group of the elements of an array of type {@code T}. */
 interface Ring<T> {
   Ring<long[]> VALUES = new Values();
   Ring<short[]> POSITIONS = new Positions();
+
+  VectorSpecies<Short> SPECIES = ShortVector.SPECIES_PREFERRED;
 
   int POSITION_WIDTH = 14;
   int POSITION_MASK = (1 << POSITION_WIDTH) - 1;
@@ -20,6 +25,9 @@ interface Ring<T> {
 
   /** Returns {@code source[order[i]]} for each i, and so for each further column of source. */
   T gatherElements(T source, int[] order);
+
+  /** Returns the array from which {@link #gatherElements} gives {@code source}. */
+  T scatterElements(T source, int[] order);
 
   /** Integers modulo 2^64. */
   final class Values implements Ring<long[]> {
@@ -50,6 +58,17 @@ interface Ring<T> {
       }
       return target;
     }
+
+    @Override
+    public long[] scatterElements(long[] source, int[] order) {
+      long[] target = new long[source.length];
+      for (int offset = 0; offset < source.length; offset += order.length) {
+        for (int index = 0; index < order.length; index++) {
+          target[offset + order[index]] = source[offset + index];
+        }
+      }
+      return target;
+    }
   }
 
   /** One column of positions modulo 2^14, each below a two-bit digit that is added by XOR. */
@@ -66,7 +85,15 @@ interface Ring<T> {
 
     @Override
     public void addInto(short[] target, short[] source, int sign) {
-      for (int index = 0; index < target.length; index++) {
+      int index = 0;
+      for (; index < SPECIES.loopBound(target.length); index += SPECIES.length()) {
+        ShortVector left = ShortVector.fromArray(SPECIES, target, index);
+        ShortVector right = ShortVector.fromArray(SPECIES, source, index);
+        left.lanewise(VectorOperators.XOR, right)
+            .bitwiseBlend(right.mul((short) sign).add(left), (short) POSITION_MASK)
+            .intoArray(target, index);
+      }
+      for (; index < target.length; index++) {
         int position = (target[index] + sign * source[index]) & POSITION_MASK;
         target[index] = (short) (position | ((target[index] ^ source[index]) & ~POSITION_MASK));
       }
@@ -77,6 +104,15 @@ interface Ring<T> {
       short[] target = new short[order.length];
       for (int index = 0; index < order.length; index++) {
         target[index] = source[order[index]];
+      }
+      return target;
+    }
+
+    @Override
+    public short[] scatterElements(short[] source, int[] order) {
+      short[] target = new short[order.length];
+      for (int index = 0; index < order.length; index++) {
+        target[order[index]] = source[index];
       }
       return target;
     }
