@@ -77,7 +77,11 @@ places a sentinel behind each key, so a count needs no column: it is the distanc
 | 2,584 | 900 | 675 |
 | 2,640 | 925 | 625 |
 
-The sort takes about 25 more rounds, so it is chosen where it saves 15%. Two partitions were priced on paper against it, for 2,048 cells, and not built:
+At first that was a loss: the logistic regression's circuits took 10 core-s instead of 6. For 2,048 cells and 262,144 units, the three parties with their replays took 2,800 to 3,200 ns a unit,
+against 720 to 990 for parities, on a busy machine. The compiler had not vectorized the products of 16-bit shares, and each permutation was inverted before its use. With vector kernels
+and scatters the sort takes 1,400 to 1,900 ns, against 700 to 870. On links, the bytes that it saves there cost about 450 ns.
+
+The sort also takes about 25 more rounds, so it is chosen where it saves 15%. Two partitions were priced on paper against it, for 2,048 cells, and not built:
 
 | partition | bits a unit | why not |
 |---|---|---|

@@ -79,6 +79,7 @@ These were priced on 100 queries, which then sent 75.9 MB, and were not built:
 |---|---|---|
 | group counts that need not be distinct primes | 75.3 | a bound on what a search for small capacities could gain |
 | schedules for the capacity less half the mean padding | 74.4 | needs a joint bound on the padding and the overflow |
+| a price for a shuffle's local work that is 43% lower, as its processor time now is | 75.4 | more chunks would be shuffled, on processors that are saturated |
 | a round key with the number of passes | | a batch waits for its most passes and then its deepest circuit, but that adds only one round |
 
 ## Long histories
