@@ -39,6 +39,7 @@ import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.security.TlsIdentity;
 import org.ruvale.transport.LinkNetwork;
+import org.ruvale.transport.LinkWarmUp;
 import org.ruvale.transport.PeerStream;
 import org.ruvale.transport.SessionFailure;
 import org.ruvale.transport.SessionLinks;
@@ -80,6 +81,12 @@ class PartyLinkTest {
     for (int length : List.of(48 << 20, 1, 16_384, 65_537, 48 << 20)) {
       exchangeBytes(length);
     }
+  }
+
+  @Test
+  void warmsUpWithItselfAndThenServesPeers() {
+    assertThat(LinkWarmUp.exchangeBytes(leftNetwork, left)).isGreaterThan(100 << 20);
+    exchangeBytes(100);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
@@ -111,6 +112,19 @@ public final class LinkNetwork implements AutoCloseable {
     serverSocket.close();
     linksByPeer.keySet().forEach(peer -> failPeer(peer, "the local worker is stopping"));
     acceptedChannels.forEach(TlsChannel::close);
+  }
+
+  /**
+   * Returns {@code self} with the address that it listens on, which needs no route from outside.
+   */
+  NodeDescriptor describeLocalEnd(NodeDescriptor self) {
+    InetAddress address = serverSocket.socket().getInetAddress();
+    return new NodeDescriptor(
+        self.name(),
+        self.role(),
+        self.organization(),
+        (address.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : address).getHostAddress(),
+        self.port());
   }
 
   private synchronized PeerLinks getLinks(NodeDescriptor peer) {

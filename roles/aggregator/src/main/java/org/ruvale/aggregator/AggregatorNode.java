@@ -40,6 +40,7 @@ import org.ruvale.node.NodeContext;
 import org.ruvale.node.RoleServer;
 import org.ruvale.scheduling.TaskPlacement;
 import org.ruvale.transport.LinkNetwork;
+import org.ruvale.transport.LinkWarmUp;
 
 /** One worker of an aggregator operator. Its state is its keys, caches, and standby shares. */
 public final class AggregatorNode implements RoleServer {
@@ -56,7 +57,7 @@ public final class AggregatorNode implements RoleServer {
   private final QueryLoader queryLoader;
   private final RowSources rowSources;
   private final Worker worker;
-  private final WarmUp warmUp = new WarmUp();
+  private final WarmUp warmUp;
   private final ExecutorService computeThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("compute-", 0).daemon().factory());
 
@@ -93,6 +94,7 @@ public final class AggregatorNode implements RoleServer {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot listen on port " + context.self().dataPort(), e);
     }
+    warmUp = new WarmUp(() -> LinkWarmUp.exchangeBytes(network, context.self()));
     var shufflers =
         new ShufflerFileClient(() ->
             context.network().getNodes(Role.SHUFFLER).stream()

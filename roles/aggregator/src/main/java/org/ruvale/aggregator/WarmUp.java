@@ -1,14 +1,8 @@
 package org.ruvale.aggregator;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.base.Splitter;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
-import com.google.common.io.Resources;
 import com.google.crypto.tink.util.SecretBytes;
-import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.ruvale.admission.WarmUpQueries;
 import org.ruvale.circuit.Chunk;
 import org.ruvale.circuit.ChunkJob;
 import org.ruvale.circuit.CohortCircuit;
@@ -29,10 +24,7 @@ import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.selftest.SelfTest;
 import org.ruvale.node.JitCompiler;
-import org.ruvale.query.QueryCompiler;
-import org.ruvale.query.QuerySettings;
 import org.ruvale.query.plan.Plan;
-import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.wire.ControlWatermark;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,12 +40,14 @@ final class WarmUp {
   private static final int PASS_COUNT = 5;
   private static final int WORD_COUNT = 2048;
 
+  private final Runnable linkWarmUp;
   private boolean started;
   private volatile boolean running;
   private volatile boolean hasBeenReady;
 
   /** Records the self-tests in the background, so that the first query does not wait for that. */
-  WarmUp() {
+  WarmUp(Runnable linkWarmUp) {
+    this.linkWarmUp = linkWarmUp;
     Thread.ofPlatform().name("self-tests").daemon().start(SelfTest::recordAll);
   }
 
@@ -79,19 +73,9 @@ final class WarmUp {
   }
 
   /** Runs each query once, and returns the names of the routes that its chunks took. */
-  static List<String> runQueries() throws IOException {
-    var compiler =
-        new QueryCompiler(
-            new QuerySettings(
-                DataDictionary.DEFAULT,
-                IntStream.range(0, 16).mapToObj(index -> "site-" + index).toList(),
-                BigDecimal.ONE,
-                new BigDecimal("1e-9"),
-                10));
-    return Splitter.on("\n---\n")
-        .splitToStream(
-            Resources.toString(Resources.getResource(WarmUp.class, "warm-up-queries.yaml"), UTF_8))
-        .map(text -> compiler.compile(text).plan())
+  static List<String> runQueries() {
+    return WarmUpQueries.compileQueries().stream()
+        .map(query -> query.plan())
         .flatMap(plan -> {
           // Sparse and dense cohorts are compacted in different ways.
           List<Chunk> chunks =
@@ -109,9 +93,10 @@ final class WarmUp {
         PermutationWarmUp.runPasses();
         var _ = runQueries();
       }
+      linkWarmUp.run();
       JitCompiler.awaitEmptyQueue();
       LOGGER.info("warmed up in {}", stopwatch);
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       LOGGER.error("the warm-up failed, so the first queries will be slow", e);
     } finally {
       running = false;

@@ -2,20 +2,19 @@ package org.ruvale.aggregator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.ruvale.controlclient.NetworkState;
 
 class WarmUpTest {
   @Test
-  void generatedQueriesTakeSeveralRoutes() throws IOException {
+  void generatedQueriesTakeSeveralRoutes() {
     assertThat(Set.copyOf(WarmUp.runQueries())).hasSizeGreaterThan(1);
   }
 
   @Test
   void smallNetworkNeedsNoWarmUp() {
-    WarmUp warmUp = new WarmUp();
+    WarmUp warmUp = new WarmUp(() -> {});
     warmUp.startIfNeeded(NetworkState.EMPTY);
 
     assertThat(warmUp.checkReadiness()).isTrue();

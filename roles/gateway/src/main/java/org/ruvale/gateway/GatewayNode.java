@@ -4,6 +4,7 @@ import io.javalin.Javalin;
 import java.util.Map;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.LedgerJournal;
+import org.ruvale.gateway.admission.GatewayWarmUp;
 import org.ruvale.gateway.admission.LedgerClient;
 import org.ruvale.gateway.admission.QueryAdopter;
 import org.ruvale.gateway.admission.QueryRunner;
@@ -47,6 +48,7 @@ public final class GatewayNode implements RoleServer {
 
   @Override
   public void start() {
+    Thread.ofPlatform().name("warm-up").daemon().start(GatewayWarmUp::buildResults);
     control.findState();
     adopter.start();
     server.start();

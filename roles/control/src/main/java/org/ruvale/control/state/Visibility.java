@@ -1,5 +1,7 @@
 package org.ruvale.control.state;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import org.ruvale.config.Role;
@@ -64,16 +66,19 @@ public record Visibility(Principal caller) {
         update.addHeads(head);
       }
     }
+    // Both maps are sorted by key, and one pass is much cheaper than a search for each register.
+    Deque<ControlRegister> previous = new ArrayDeque<>(before.registers().values());
     for (ControlRegister register : after.registers().values()) {
-      if (!register.equals(before.registers().get(register.getKey()))) {
+      while (!previous.isEmpty() && previous.getFirst().getKey().compareTo(register.getKey()) < 0) {
+        update.addRegistersBuilder().setKey(previous.removeFirst().getKey());
+      }
+      boolean existed =
+          !previous.isEmpty() && previous.getFirst().getKey().equals(register.getKey());
+      if (!existed || !previous.removeFirst().equals(register)) {
         update.addRegisters(register);
       }
     }
-    for (String key : before.registers().keySet()) {
-      if (!after.registers().containsKey(key)) {
-        update.addRegisters(ControlRegister.newBuilder().setKey(key));
-      }
-    }
+    previous.forEach(deleted -> update.addRegistersBuilder().setKey(deleted.getKey()));
     if (after.latestEpoch().getNumber() != before.latestEpoch().getNumber()) {
       update.setLatestEpoch(after.latestEpoch());
     }

@@ -10,6 +10,7 @@ import org.ruvale.query.QuerySettings;
 import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.sharing.ColumnSharing;
 import org.ruvale.site.columns.ColumnStore;
+import org.ruvale.wire.SiteShareResponse;
 
 /**
  * Computes and discards shares once, so that the JIT compiler has compiled the scans and the
@@ -73,9 +74,13 @@ public final class ShareWarmUp {
           int operatorIndex = call % ColumnSharing.ShareRole.values().length;
           source
               .shareColumn(
-                  column, snapshot, 0, scans ? ColumnSharing.CHUNK_ROWS : Long.SIZE, operatorIndex)
+                  scans ? RecordExpression.parse(column.text(), snapshot.dictionary()) : column,
+                  snapshot,
+                  0,
+                  scans ? ColumnSharing.CHUNK_ROWS : Long.SIZE,
+                  operatorIndex)
               .forEach(chunk -> {
-                var _ = chunk.build().toByteArray();
+                var _ = SiteShareResponse.newBuilder().addChunks(chunk).build().toByteArray();
               });
         }
       }

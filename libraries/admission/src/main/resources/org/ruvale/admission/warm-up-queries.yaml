@@ -1,4 +1,4 @@
-# Queries on the default dictionary that together reach the circuits' hot loops. See WarmUp.
+# Queries on the default dictionary that together reach the circuits' hot loops. See WarmUpQueries.
 index: {select: first, where: "has_code(diagnoses, 'I50')"}
 variables:
   age: {aggregate: index, value: age}
