@@ -61,6 +61,8 @@ Coverage is of R's value on the clamped data. The width is the largest of any es
 | linear | 12 | 63% of 9,600 | 94.8% | 1.14 |
 | logistic, Poisson and Cox | 36 | 77% of 1,584 | 96.1% | |
 
+The standard load's 100 queries in `CircuitBenchmark` send 98.27 MB each instead of 98.42; a mean sends the same, and a linear regression 1.3 MB less.
+
 ## Intervals near a threshold
 
 214 events at a threshold of about 210 had the interval 0 to 0.052. The bound was conditional on the release, and Laplace noise is memoryless: given that it reached the threshold,

@@ -1,6 +1,6 @@
 # A few extreme values biased a mean beyond its interval
 
-**Found by** the review of the known issues.
+**Found by** the review of the known issues. The fix below has been replaced: [the clamped values are the estimand](../../decisions/estimators.md#the-clamped-values-are-the-estimand).
 
 **Symptom.** Of 5,000 costs, about 10 are 1,000,000 and the others near 5,000. With `max: 8000` the mean was near 5,000, with an interval of about 100, for a true 7,000.
 
