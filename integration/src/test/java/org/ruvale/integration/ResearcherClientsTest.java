@@ -88,7 +88,7 @@ class ResearcherClientsTest {
     assertThat(
             runProgram(
                 "python3", "-B", "-m", "unittest", "discover", "-s", CLIENTS + "/python/tests"))
-        .contains("Ran 8 tests")
+        .contains("Ran 9 tests")
         .endsWith("OK\n");
   }
 
