@@ -1,5 +1,6 @@
 package org.ruvale.mpc.circuit;
 
+import java.util.Arrays;
 import org.ruvale.mpc.circuit.CheckedKernels.Register;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.RowDigests;
@@ -24,7 +25,7 @@ final class ExecutionCheck {
   private final long[][] digests;
   private final Syndrome syndrome;
 
-  /** Digests the inputs in {@code registers}, the array that the execution goes on to fill. */
+  /** {@code registers} has the inputs, and the execution goes on to fill it. */
   ExecutionCheck(Program program, LanePacking lanes, long[][] registers, Syndrome syndrome) {
     this.program = program;
     this.code = program.code;
@@ -35,8 +36,7 @@ final class ExecutionCheck {
     this.syndrome = syndrome;
     digests = new long[program.registerCount][];
     for (int input = 0; input < program.inputCount; input++) {
-      addShare(2 * input, program.inputRowCounts[input], Peer.NEXT);
-      addShare(2 * input + 1, program.inputRowCounts[input], Peer.PREVIOUS);
+      Arrays.fill(rowCounts, 2 * input, 2 * input + 2, program.inputRowCounts[input]);
     }
   }
 
@@ -111,14 +111,20 @@ final class ExecutionCheck {
   /** Digests a register that {@code peer} holds too. */
   void addShare(int register, int rowCount, Peer peer) {
     rowCounts[register] = rowCount;
-    digests[register] = digestPlane(registers[register], rowCount);
-    for (long digest : digests[register]) {
+    compareShare(register, peer);
+  }
+
+  private void compareShare(int register, Peer peer) {
+    for (long digest : getDigests(register)) {
       syndrome.addCommonDigest(peer, digest);
     }
   }
 
   void checkOutputs() {
     syndrome.addLocalError(program.computeCodeError());
+    for (int register = 0; register < 2 * program.inputCount; register++) {
+      compareShare(register, register % 2 == 0 ? Peer.NEXT : Peer.PREVIOUS);
+    }
     for (int register : program.outputRegisters) {
       checkRegister(register);
     }
@@ -129,9 +135,10 @@ final class ExecutionCheck {
   }
 
   private void checkRegister(int register) {
+    long[] expected = getDigests(register);
     long[] actual = digestPlane(registers[register], rowCounts[register]);
     for (int row = 0; row < actual.length; row++) {
-      syndrome.addLocalError(actual[row] ^ digests[register][row]);
+      syndrome.addLocalError(actual[row] ^ expected[row]);
     }
   }
 
@@ -159,11 +166,19 @@ final class ExecutionCheck {
   }
 
   private long[] getDigests(int index, int operandIndex) {
-    return digests[code.getOperand(index, operandIndex)];
+    return getDigests(code.getOperand(index, operandIndex));
+  }
+
+  /** An input is digested at its first use, so that it comes from memory once and not twice. */
+  private long[] getDigests(int register) {
+    if (digests[register] == null) {
+      digests[register] = digestPlane(registers[register], rowCounts[register]);
+    }
+    return digests[register];
   }
 
   private Register getOperand(int index, int operandIndex) {
     int register = code.getOperand(index, operandIndex);
-    return new Register(registers[register], digests[register]);
+    return new Register(registers[register], getDigests(register));
   }
 }

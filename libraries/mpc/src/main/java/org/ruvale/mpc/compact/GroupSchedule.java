@@ -80,7 +80,11 @@ public record GroupSchedule(int bundleSize, List<Integer> wordCounts) {
   }
 
   int countGroupWords() {
-    return wordCounts.stream().mapToInt(Integer::intValue).sum();
+    int sum = 0;
+    for (int wordCount : wordCounts) {
+      sum += wordCount;
+    }
+    return sum;
   }
 
   private static void addRound(List<Integer> wordCounts, double ratio, int capacity) {

@@ -8,6 +8,8 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.math.IntMath;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.RowTerms;
 import org.ruvale.mpc.circuit.Rows;
@@ -43,8 +45,7 @@ final class MemberSelection {
           .softValues()
           .build(CacheLoader.from(MemberSelection::compileCircuit));
 
-  private static final LoadingCache<Integer, Long> SENT_ROW_COUNTS =
-      CacheBuilder.newBuilder().build(CacheLoader.from(MemberSelection::computeSentRows));
+  private static final Map<Integer, Long> SENT_ROW_COUNTS = new ConcurrentHashMap<>();
 
   private MemberSelection() {}
 
@@ -54,7 +55,7 @@ final class MemberSelection {
 
   /** Returns about how many bits a party sends for a group, without compiling its circuit. */
   static long countSentRows(int rowCount) {
-    return SENT_ROW_COUNTS.getUnchecked(rowCount);
+    return SENT_ROW_COUNTS.computeIfAbsent(rowCount, MemberSelection::computeSentRows);
   }
 
   private static long computeSentRows(int rowCount) {
