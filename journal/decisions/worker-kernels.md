@@ -42,7 +42,8 @@ had equal counts within 1% in the second pair, and within 7% in the third. None 
 
 ### The shuffle
 
-A query shuffles about 4M values of 64 bits, in tables of mostly 64 to 1,000 rows. Each took 56 ns over the three parties, against about 5 for three gathers, four transpositions and four masks.
+A query shuffles about 4M values of 64 bits, in tables of mostly 64 to 1,000 rows. Each took about 90 ns over the three parties, with the replay, and now takes about 45.
+Three gathers, four transpositions and four masks in the cache would take about 5; the rest is drawing the permutations, digests, copies and cache misses.
 
 - **The first mask is added before the permutation, not after it.** The receiver's view is the same, and the middle party gathers once, by the composed permutation, instead of twice.
 - **A narrow column travels as bit rows.** A vector transposition is cheaper than packing values one by one.
