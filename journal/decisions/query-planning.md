@@ -37,7 +37,7 @@ dates outside the bounds. It was removed before it was timed, for two reasons. T
 anchored on `end_date`, which `where` does not bound, so it gained nothing there. And narrowing makes
 the comparison specific to the query, whereas the aggregators cache record order and windows across
 queries when the dates are canonical. `DateBounds` still narrows dates that are *values*, as in a
-survival time.
+survival time. A [later design](record-circuits.md#narrow-dates) narrows both, and keeps the matrices shared.
 
 **A netlist of its own in the expression compiler.** The gate graph of `mpc` already merges equal
 gates and removes dead ones, so the compiler is a pure function from wires to wires.

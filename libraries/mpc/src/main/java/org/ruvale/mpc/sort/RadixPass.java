@@ -156,10 +156,14 @@ record RadixPass(SortParty party, int blockSize) {
         | fourth << 48;
   }
 
-  /** Moves counter k to k XOR the digit of {@code element}. */
+  /**
+   * Moves counter k to k XOR the digit of {@code element}. The rotation's distance is constant,
+   * because the JIT compiler has miscompiled variable ones in vectorized loops.
+   */
   private static long swapCounters(long counters, short element) {
     int digit = getDigit(element);
-    long rotated = Long.rotateLeft(counters, Short.SIZE * (digit & 2));
+    long rotated =
+        counters ^ ((counters ^ Long.rotateLeft(counters, Integer.SIZE)) & -(digit >> 1));
     long difference = ((rotated >>> Short.SIZE) ^ rotated) & 0x0000_ffff_0000_ffffL & -(digit & 1L);
     return rotated ^ difference ^ (difference << Short.SIZE);
   }

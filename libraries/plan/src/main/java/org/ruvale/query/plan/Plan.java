@@ -13,7 +13,9 @@ import org.ruvale.query.expression.RecordExpression;
  *
  * <p>A <i>record</i> is a live row at one of {@code sites}; padding and other sites' rows pass no
  * filter. A <i>unit</i> is an index record, or, without an index, a person with at least one
- * record. Records of equal order key are ordered by slot.
+ * record. Records of equal order key are ordered by slot. An order key, or the value of a {@code
+ * MIN} or {@code MAX}, may be a {@code WRAP} only if it equals its operand on the records that pass
+ * the filter.
  *
  * <p>Evaluation order: sites share {@code columns}; {@code episodes} merge records; {@code index}
  * selects units; {@code variables} reduce each unit's records; {@code tabulation} sums over units;

@@ -12,7 +12,8 @@ import org.ruvale.mpc.party.Peer;
 final class StageMeter implements Link {
   /** A message belongs to the first stage that has a marker in the name of a stack frame. */
   enum Stage {
-    CHECK("Party.verify"),
+    /** The comma excludes {@code verifyWhile}, which flushes the messages of another stage. */
+    CHECK("Party.verify,"),
     PADDING("samplePaddings"),
     SELECT("selectPersons"),
     OPEN("openCapacities"),
