@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +12,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.ruvale.client.QueryOptions;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.config.Role;
 import org.ruvale.node.TaskGroup;
@@ -56,11 +54,8 @@ class LongHistoryTest {
           .mapToObj(LongHistoryTest::createEpisodeQuery)
           .forEach(queries::add);
 
-      // On a busy machine, the gateway expects these to exceed the default timeout, and refuses
-      // them.
-      var options = QueryOptions.DEFAULT.withEpoch(epoch).withTimeout(Duration.ofMinutes(15));
       var results =
-          TaskGroup.mapConcurrently(queries, queries.size(), x -> checked.checkQuery(x, options));
+          TaskGroup.mapConcurrently(queries, queries.size(), x -> checked.checkQuery(x, epoch));
 
       assertThat(results).allMatch(result -> CheckedCluster.countReleasedCells(result) > 0);
       assertThat(workers).allMatch(worker -> worker.findProcess().isPresent());
