@@ -52,8 +52,14 @@ The gate limit still allowed one unit's circuit to have 400,000 gates, and each 
 | a cohort of 400 products | 336,882 | 79, 79 |
 
 The last would take 1.5 GB and 35 core-s for 19 buckets, before its admission and for free. A lease's memory now includes an estimate from the plan, and a large program is compiled after the admission.
+The first estimate would have refused a study of 256 means at 2 GB of heap: its 110,000 gates are mostly clamps, and retain 7 MB. An operation with a constant now counts a quarter.
 Counting the layout's real buckets would be closer, but a researcher could then find their number by bisecting free refusals. Compiling the expressions over variables once for all buckets would
-remove most of this memory, and was not built. The estimate omits episodes, whose four definitions retain 10 MB at 1,024 slots and 67 MB at 65,536.
+remove most of this memory, and was not built. The estimate omits episodes, whose four definitions retain 10 MB at 1,024 slots and 67 MB at 65,536. It is about a quarter of what 64 sums retain.
+The limits of 4 definitions and 64 variables bound both.
+
+One run on a busy machine had 100,000 persons and a patient with 40,000 records, on two triples with 1 GB of heap. Six projects sent, at once, both `limit: 100` queries with windows,
+four episode definitions, a Cox model of 31 covariates, 1,000 comparisons and the 400 products. No worker ended. The products were refused within 2 s, and the others were answered, unchecked, in 10 to 101 s.
+Another project's 40 counts meanwhile took at most 1.9 s, and mostly 0.2 s. The comparisons waited 93 s for the memory of large leases, which a query of 74 s held: large queries still block each other.
 
 ## Few persons in a chunk
 

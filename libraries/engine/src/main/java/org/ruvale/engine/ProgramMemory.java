@@ -14,13 +14,13 @@ record ProgramMemory(long bytes) {
   /** Large circuits retain 230 to 500 bytes for a gate in each bucket, of 19 to 26 buckets. */
   private static final long BYTES_PER_GATE = 10_000;
 
-  /** Above the 43 MB of 32 variables with windows. Compiling this much takes about 2 s. */
+  /** Above the 30 MB of 32 variables with windows. Compiling this much takes about 2 s. */
   private static final long MAX_SMALL_BYTES = 64 << 20;
 
   private static final int HEAP_DIVISOR = 4;
 
   static ProgramMemory estimateMemory(Plan plan) {
-    return new ProgramMemory(BYTES_PER_GATE * CostModel.estimateUnitGates(plan));
+    return new ProgramMemory(BYTES_PER_GATE * CostModel.estimateCompiledGates(plan));
   }
 
   /** A large program is compiled only after its lease's admission, and on one thread. */

@@ -50,6 +50,22 @@ class ProgramMemoryTest {
     assertThat(cluster.runQuery(createRequest(query), List.of(TRIPLE))).containsExactly(1, 40);
   }
 
+  /** A local cluster's workers have at least 2 GiB. */
+  @Test
+  void studyOfTheMostMeasuresFitsTheLeastDefaultHeap() {
+    String measures =
+        IntStream.range(0, 256)
+            .mapToObj(x ->
+                "m%d: {type: mean, value: total, min: 0, max: %d}".formatted(x, 50_000 + 7 * x))
+            .collect(joining(", "));
+    String query =
+        "variables: {total: {aggregate: sum, value: cost}}\nmeasures: {%s}\nepsilon: 1"
+            .formatted(measures);
+
+    assertThat(ProgramMemory.estimateMemory(SimulatedCluster.compileQuery(query).plan()).bytes())
+        .isLessThan((2L << 30) / 4);
+  }
+
   /** Counts all persons, since each product of two costs differs from one of the constants. */
   private static String createQuery(int productCount) {
     return """

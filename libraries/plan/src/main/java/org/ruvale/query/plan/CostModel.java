@@ -2,6 +2,7 @@ package org.ruvale.query.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.RecordExpression;
 
@@ -18,6 +19,9 @@ public final class CostModel {
   /** A site evaluates about this many plaintext gates for the price of one gate on shares. */
   private static final int PLAINTEXT_GATES_PER_SHARED_GATE = 50;
 
+  /** The clamps of 256 means retain 64 bytes for each estimated gate, and products 230. */
+  private static final int CONSTANT_FOLDING_RATIO = 4;
+
   private CostModel() {}
 
   public static int countSharedPlanes(Plan plan) {
@@ -29,16 +33,29 @@ public final class CostModel {
     int unitCount = plan.index() == null ? 1 : plan.index().limit();
     long siteGates =
         plan.columns().stream().mapToLong(x -> countGates(List.of(x.expression()))).sum();
-    return (estimateUnitGates(plan) + estimateTallyGates(plan.tabulation(), unitCount)) * unitCount
+    return (estimateUnitGates(plan, CostModel::countNodeGates)
+                + estimateTallyGates(plan.tabulation(), unitCount))
+            * unitCount
         + (long) EPISODE_GATE_COUNT * plan.episodes().size()
         + countSharedPlanes(plan)
         + siteGates / PLAINTEXT_GATES_PER_SHARED_GATE;
   }
 
   /**
-   * Estimates the AND gates from one record to one unit, which a worker compiles for each bucket.
+   * Estimates the size, in AND gates, of the circuit from one record to one unit, which a worker
+   * compiles for each bucket. Most gates of an operation with a constant fold away.
    */
-  public static long estimateUnitGates(Plan plan) {
+  public static long estimateCompiledGates(Plan plan) {
+    return estimateUnitGates(
+        plan,
+        node ->
+            countNodeGates(node)
+                / (node.getOperands().stream().anyMatch(Expression::isConstant)
+                    ? CONSTANT_FOLDING_RATIO
+                    : 1));
+  }
+
+  private static long estimateUnitGates(Plan plan, ToLongFunction<Expression> countNodeGates) {
     Plan.Index index = plan.index();
     var expressions = new ArrayList<>(plan.tabulation().listExpressions());
     long unitGates = 0;
@@ -51,7 +68,7 @@ public final class CostModel {
       expressions.addAll(List.of(variable.filter(), variable.value()));
       unitGates += 1 + 2L * (getWidth(variable.value()) + getWidth(variable.orderKey()));
     }
-    return unitGates + countGates(expressions);
+    return unitGates + Expression.listNodes(expressions).stream().mapToLong(countNodeGates).sum();
   }
 
   /** Estimates the AND gates of all Newton steps for one unit. */
