@@ -100,7 +100,7 @@ Each mix has the same fraction of every site's rows, so no linker can receive on
 
 | network | decision |
 |---|---|
-| with a schedule | Ciphertexts are stored before the acknowledgement anyway. A first load is now stored while it waits for the others |
+| with a schedule | Ciphertexts are stored before the acknowledgement anyway. A first load is now stored while it waits for the others, and its files are verified again before the acknowledgement |
 | without one | They are not stored. That would write 16 GB at 42M records, and add two digests and a hop between shufflers to every row, about 3 µs by count. On one machine only 17% of the cores idle during the uploads. On 14 machines, the linkers' 500 core-s for the mix take as long as the sites' encoding would on both replicas. Not measured |
 | both | Each replica counts names after a large commit, not in its first pull. That is 4 to 8 s of mostly serial work |
 

@@ -89,13 +89,12 @@ final class Acknowledger implements AutoCloseable {
     boolean hasAllSites = true;
     for (int site = 0; site < sites.size(); site++) {
       // A first load is stored while it waits for the others, which are still being uploaded.
+      boolean isEarly = awaitsFirstLoads && covered.get(site).isEmpty();
       List<Candidate> transferred =
-          covered.get(site).isEmpty() && awaitsFirstLoads
-              ? candidates.get(site).stream().limit(1).toList()
-              : covered.get(site);
+          isEarly ? candidates.get(site).stream().limit(1).toList() : covered.get(site);
       stored.add(
           transfers.updateTransfer(
-              backlog, generation, sites.get(site), listSequences(transferred)));
+              backlog, generation, sites.get(site), listSequences(transferred), isEarly));
       Set<Long> sequences =
           Set.copyOf(stored.getLast().map(StoredBatches::sequences).orElse(List.of()));
       storedCandidates.add(

@@ -36,7 +36,11 @@ final class CiphertextTransfers implements AutoCloseable {
 
   /** All that the files and the digest of a transfer depend on, besides its batches. */
   private record Inputs(
-      ControlWatermark published, long acknowledgedCount, int keyVersion, ByteString salt) {}
+      ControlWatermark published,
+      long acknowledgedCount,
+      int keyVersion,
+      ByteString salt,
+      boolean isEarly) {}
 
   private record Transfer(Inputs inputs, Future<StoredBatches> task) {}
 
@@ -68,9 +72,16 @@ final class CiphertextTransfers implements AutoCloseable {
   /**
    * Returns the site's stored batches. Unless they are {@code sequences}, starts to store those
    * once the site's previous transfer has ended.
+   *
+   * @param isEarly whether the batches are not covered yet. They then never count as stored, since
+   *     a copy can be lost while they wait. The next transfer verifies their files
    */
   Optional<StoredBatches> updateTransfer(
-      Backlog backlog, ShufflerGeneration generation, String site, List<Long> sequences)
+      Backlog backlog,
+      ShufflerGeneration generation,
+      String site,
+      List<Long> sequences,
+      boolean isEarly)
       throws InterruptedException {
     collectResult(site);
     var inputs =
@@ -78,7 +89,8 @@ final class CiphertextTransfers implements AutoCloseable {
             backlog.getPublished(site),
             backlog.schedule().countAcknowledgedBatches(site),
             generation.getKeyVersion(),
-            generation.getSalt());
+            generation.getSalt(),
+            isEarly);
     Optional<StoredBatches> stored =
         Optional.ofNullable(finishedTransfers.get(site))
             .filter(transfer -> transfer.inputs().equals(inputs))
@@ -89,7 +101,7 @@ final class CiphertextTransfers implements AutoCloseable {
       runningTransfers.put(
           site, new Transfer(inputs, startTransfer(backlog, generation, site, sequences)));
     }
-    return stored;
+    return isEarly ? Optional.empty() : stored;
   }
 
   @Override
