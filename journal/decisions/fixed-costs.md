@@ -37,10 +37,41 @@ At 42M records the scans were 13% of a replica's time, and the uploads 11%.
 | sites with thresholds of a quarter, or of five to ten times | 3.2 and 3.4 core-s, against 3.3 to 3.7 |
 | workers that do not optimize RPC, parsing and planning | the optimizing compiler took 8.1 core-s instead of 7.7: their callees became hot instead |
 | workers that optimize only the kernels, the links and the cryptography | 13 core-s less for a worker's start and first 50 queries, of 75. But the next 90 cost 2.5 core-s more outside the compiler, of 30, and that lasts |
+| workers with the sites' inlining limits | in the circuits' benchmark, 15 core-s of compilation instead of 28, but 9% more for the circuits, which would last. One run each |
 | writes of 252 KB instead of 63 KB on a party link, other read buffers, CUBIC on loopback | 0.7 to 1.2 ns a byte in each case |
 
 A link's profile is 55% kernel, 11% AES-GCM, and 11% copies, of which BoringSSL's own are half. The copies in Java are therefore worth about 1% of a
 worker's time, and an interface that lends buffers was not built. The optimizing compiler's time in a worker is spread over 1,700 methods, none above 2%.
+
+## The first query
+
+In the small network, with the warm-ups of a large one, the first query after a start took 5.8 s: 1.0 s in the admission, 0.6 s to load it and dial the links,
+0.9 s for the sites' shares, and 0.4 s to build and store the result. Nearly half of a worker's time in the first eight queries was still the optimizing compiler's.
+So a gateway now compiles the warm-up's queries and builds their results when it starts, a large network's worker sends 115 MB to itself over TLS,
+and a large site's warm-up parses its columns. In one later run, with another and lighter query, the same four steps took 0.36, 0.24, 0.46 and 0.04 s,
+and the query 2.6 s. A worker's warm-up took 32 s instead of 28. The first minute was not measured again at 42M records.
+
+## Memory
+
+Live data and resident memory after queries at 42M records, on machines of 32 GB:
+
+| node | live heap, GB | resident, GB | the rest |
+|---|---|---|---|
+| worker | 4.6 | 11 to 16 | room for caches and queries, touched in advance |
+| linker | 3.4 | 4.0 to 4.7 | a young generation of 0.5 GB |
+| the largest site's replica | 0.42 | 1.4 | 0.7 GB of free heap after its upload, and 0.25 GB of classes and code |
+| shuffler | 0.03 | 0.9 | a young generation of 0.5 GB |
+
+Smaller initial heaps that shrink after a marking cycle, in a load of 2.3M records at three sites; one run each:
+
+| role | resident after the load, MB | peak, MB | the collector's share of the CPU time |
+|---|---|---|---|
+| **site** | 703 to 429 | 735 to 585 | 7.8% to 10.1% |
+| linker | 899 to 624 | 1,322 to 833 | 5.7% to 9.4% |
+| shuffler | 939 to 439 | 988 to 776 | 4.0% to 4.9% |
+
+Only the sites have them, since there are 34 of those. After a restart and 28 queries, the small network's replicas had 11.5 GB instead of 15.8. The run also had `GCTimeRatio=24`, which was left out, because G1
+scales that threshold to its minimum while a heap is far below its limit. The target of 60 GB needs workers with about half of their heaps, and so with smaller caches, which costs CPU time.
 
 ## What stands in the way
 

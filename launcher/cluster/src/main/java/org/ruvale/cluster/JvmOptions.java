@@ -48,8 +48,6 @@ public final class JvmOptions {
           "-XX:NewSize=24m",
           "-XX:MaxNewSize=32m",
           "-XX:G1HeapRegionSize=2m",
-          "-XX:MinHeapFreeRatio=10",
-          "-XX:MaxHeapFreeRatio=30",
           "-XX:-UseTransparentHugePages",
           "-XX:ActiveProcessorCount=2",
           "-XX:CICompilerCount=2",
@@ -132,9 +130,13 @@ public final class JvmOptions {
           // With the default heap sizing, an upload grows each replica to gigabytes.
           case SITE ->
               List.of(
-                  "-Xms192m",
-                  "-XX:NewSize=128m",
+                  "-Xms96m",
+                  "-XX:NewSize=48m",
                   "-XX:MaxNewSize=256m",
+                  // After an upload, the heap returns to its live data; see
+                  // journal/decisions/fixed-costs.md.
+                  "-XX:MinHeapFreeRatio=10",
+                  "-XX:MaxHeapFreeRatio=30",
                   "-XX:SurvivorRatio=3",
                   "-XX:G1HeapRegionSize=4m",
                   // Half the compiler's time in a first load; see journal/decisions/site-load.md.
