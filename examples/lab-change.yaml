@@ -10,7 +10,7 @@ variables:
     aggregate: last
     value: hba1c
     window: {anchor: start_date, from: 60, to: 365}
-# Excludes changes of over 3 points. Else the interval would allow for a few of 17 points.
+# Excludes changes of over 3 points. Without this line, they would be clamped to min and max.
 cohort: follow_up - baseline BETWEEN -3 AND 3
 group_by:
   metformin: metformin

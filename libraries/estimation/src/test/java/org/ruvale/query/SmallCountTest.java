@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.query.simulation.PlaintextRelease;
 import tools.jackson.databind.JsonNode;
@@ -125,6 +126,27 @@ class SmallCountTest {
         .allMatch(JsonNode::isNumber);
     assertThat(releaseResult(query, 5).at("/cells/0/covariance").isNull()).isTrue();
     assertThat(releaseResult(query, 50).at("/cells/0/covariance")).hasSize(3);
+  }
+
+  /**
+   * With over 16 groups, a number is fitted to a table. The rare persons have its highest value.
+   */
+  @ParameterizedTest
+  @CsvSource({"3, 'WHEN age > 70 THEN 2', /covariance", "2, '', /standard_errors"})
+  void tableFitDoesNotGiveThePersonsWithOneValueOfANumber(int max, String branch, String pointer) {
+    String query =
+        VARIABLES
+            + """
+            group_by: {band: {value: age, bins: [0, 90, 91, 92, 93, 94, 95, 96, 97, 98, 99, 100, 101, 102, 103, 104, 105, 106]}}
+            measure:
+              type: logistic_regression
+              outcome: male
+              covariates: {x: {value: 'CASE WHEN rare THEN %d %s WHEN age > 40 THEN 1 ELSE 0 END', min: 0, max: %1$d}}
+            """
+                .formatted(max, branch);
+
+    assertThat(releaseResult(query, 4).at("/cells/0" + pointer).isNull()).isTrue();
+    assertThat(releaseResult(query, 40).at("/cells/0" + pointer)).hasSize(2);
   }
 
   @Test

@@ -10,16 +10,17 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.hipparchus.linear.DiagonalMatrix;
 import org.hipparchus.linear.RealMatrix;
 import org.hipparchus.linear.RealVector;
+import org.ruvale.query.disclosure.MeasureStatistics;
 import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.FollowUp;
@@ -187,7 +188,8 @@ final class PatternEstimator {
     if (cell.hasNonNull("covariance") && !protectsLevelPairs()) {
       cell.putNull("covariance");
       Estimates.appendNote(
-          cell, "covariance is null: some pair of levels has too few persons; merge levels");
+          cell,
+          "covariance is null: some pair of levels or value of a number has too few persons; merge levels");
     }
     return Optional.empty();
   }
@@ -202,28 +204,28 @@ final class PatternEstimator {
         gram, columns.stream().map(x -> measure.covariates().get(x.term).name()).toList());
   }
 
-  /** The inverse of the covariance has the weighted units of each two terms' pairs of levels. */
+  /**
+   * The inverse of the covariance has the weighted units of each two terms' pairs of levels, and
+   * the moments of a number, which can give the units of each of its values.
+   */
   private boolean protectsLevelPairs() {
+    return IntStream.range(0, measure.covariates().size())
+        .allMatch(first ->
+            IntStream.range(0, isNumber(first) ? first + 1 : first)
+                .allMatch(second -> protectsCells(first, second)));
+  }
+
+  /** Whether each cell of two terms' table has enough units, or a noise that hides them. */
+  private boolean protectsCells(int first, int second) {
     int rowsPerCell = 2 * cells.getFirst().exitCounts()[0].length;
-    for (int first = 0; first < measure.covariates().size(); first++) {
-      for (int second = 0; second < first; second++) {
-        var membersByLevels = new HashMap<List<Integer>, List<Cell>>();
-        for (Cell cell : keptCells) {
-          membersByLevels
-              .computeIfAbsent(
-                  List.of(cell.levels()[first], cell.levels()[second]), _ -> new ArrayList<>())
-              .add(cell);
-        }
-        for (List<Cell> members : membersByLevels.values()) {
-          int termCount = rowsPerCell * members.size();
-          if (!released.provesMinimum(countUnits(members), termCount)
-              && !released.hidesSmallCount(released.getCountVariance(termCount))) {
-            return false;
-          }
-        }
-      }
-    }
-    return true;
+    return keptCells.stream()
+        .collect(Collectors.groupingBy(x -> List.of(x.levels()[first], x.levels()[second])))
+        .values()
+        .stream()
+        .allMatch(members ->
+            released.provesMinimum(countUnits(members), rowsPerCell * members.size())
+                || released.hidesSmallCount(
+                    released.getCountVariance(rowsPerCell * members.size())));
   }
 
   /**
@@ -527,7 +529,7 @@ final class PatternEstimator {
       String name = "'" + measure.covariates().get(term).name() + "'";
       Optional<String> referenceCause =
           isNumber(term)
-              ? findCause(measureVariation(term), "the less frequent values of " + name)
+              ? findNumberCause(term, name)
               : findCause(measureLevel(term, 0), "the reference level of " + name);
       interceptCause = interceptCause.or(() -> referenceCause);
       for (int level = 1; level < (isNumber(term) ? 2 : levelCounts[term]); level++) {
@@ -541,6 +543,18 @@ final class PatternEstimator {
       causes.addFirst(interceptCause);
     }
     return causes;
+  }
+
+  /** The count and two standard errors give the units of each of three values. */
+  private Optional<String> findNumberCause(int term, String name) {
+    Optional<String> cause =
+        findCause(measureVariation(term), "the less frequent values of " + name);
+    return cause.isEmpty()
+            && levelCounts[term] == MeasureStatistics.MOMENT_COUNT
+            && !protectsCells(term, term)
+        ? Optional.of(
+            "one of the three values of " + name + " has too few persons; give it two bins")
+        : cause;
   }
 
   private Optional<String> findCause(Support support, String subject) {
