@@ -83,9 +83,19 @@ The clusters' processor time is the limit of the full run, and this change does 
 | the longest: `EpochScheduleTest`, `StudiesTest`, `ConsoleTest`, `EpochFailoverTest` | 747, 564, 452, 427 |
 
 Two samples of the cluster phase had 23% and 1% idle processors. In a third, of 12 s, the JIT compilers had a third of the threads' time.
-Error Prone now runs beside the clusters; that was not timed. Not tried: `-XX:ActiveProcessorCount=4` for the nodes, which size
-their pools for all 32 cores, and sharing one cluster between classes. Giving Error Prone the optimizing compiler gained nothing.
+Error Prone now runs beside the clusters; that was not timed. Not tried:
+sharing one cluster between classes. Giving Error Prone the optimizing compiler gained nothing.
 
 The order no longer depends on class names: classes tagged `long` start first, and the others by the size of their source.
 
 **What failed.** With `--quiet`, Maven printed "warnings found and -Werror specified" without the warnings.
+
+## JVM options for the tests' nodes
+
+Core-s of `SmokeTest` with its nodes, one run each on a busy machine. None was adopted.
+
+| option | core-s | without it | why not |
+|---|---|---|---|
+| `-XX:ActiveProcessorCount=4` | 426 | 429 | no gain |
+| that, and only the first compiler | 295 | 429 | It took longer, and no cluster test would run optimized code, in which two miscompilations were found |
+| thresholds of the optimizing compiler 10 to 20 times as high, on a later commit | 331 | 348 | within the noise |
