@@ -20,6 +20,9 @@ measures 92.9 on its 100 queries. Cells are MB from one party / rounds of the de
 | 120 kB for each round above 75, instead of 60 kB above 85 | 82.3 / 82 | 31.1 / 76 | 391 / 81 |
 | [large histograms by a sort](histograms.md#counts-by-a-sort), without the logistic's 2,048 cells, which were mispriced at first | 81.3 / 82 | 31.1 / 76 | 376 / 81 |
 
+With all changes of this entry, `CircuitBenchmark` measures 81.3 MB and 130 rounds on its 100 queries, against 97.8 MB and 152. The heaviest 5% fell from 380 MB and 175 rounds to 322 MB and 145.
+That run also has the new shuffle and the clamped estimands. No cluster was measured.
+
 ## Comparisons
 
 A ripple comparator sent 16 bits in 16 rounds, and a logarithmic one 46 bits in 5. But an XOR of ANDs costs one bit, and the result is the XOR of each prefix's equality times a linear term.
