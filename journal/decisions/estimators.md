@@ -52,7 +52,7 @@ and still missed beside a few extreme values, [which no private interval can cov
 
 Withholding depends on the sample, so it selects the means with few extreme values. Near the limit the interval is longer on that side.
 
-These designs were drawn after the settings were frozen (`ClampedEstimandTest`, `-Dclamping.seed=20270110 -Dclamping.factor=2`), with bounds that clamp up to a third of the values.
+These designs were drawn after the settings were frozen (`ClampedEstimandTest` with the seed 20270110), with bounds that clamp up to a third of the values.
 Coverage is of R's value on the clamped data. The width is the largest of any estimate, relative to 3.92 times its root mean squared error.
 
 | measure | designs | released | covered | width |

@@ -162,7 +162,7 @@ class ClampedEstimandTest {
     var random = new SplittableRandom(SEED);
     return Stream.of("mean", "linear", "logistic", "poisson", "cox")
         .flatMap(type ->
-            IntStream.range(0, DESIGN_FACTOR * (type.equals("mean") ? 32 : 6))
+            IntStream.range(0, DESIGN_FACTOR * (type.equals("mean") ? 32 : 12))
                 .mapToObj(index -> drawDesign(type, index, random)))
         .toList();
   }
