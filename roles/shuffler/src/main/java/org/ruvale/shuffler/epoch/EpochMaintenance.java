@@ -2,6 +2,7 @@ package org.ruvale.shuffler.epoch;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -69,19 +70,27 @@ final class EpochMaintenance implements AutoCloseable {
     }
   }
 
-  private Optional<Callable<?>> prepareCompaction(PublishedState published) {
-    Generation generation = published.generation();
-    long viewId = published.viewId();
+  /**
+   * Returns the removed records from which the linkers compact their shards, if {@code generation}
+   * has that many. Each linker then leaves out those that are undisclosed or already erased.
+   */
+  static OptionalInt findCompactionThreshold(Generation generation) {
     int minRecordCount =
         Math.max(MIN_ERASED_RECORD_COUNT, generation.countLiveRecords() / MAX_WRITE_AMPLIFICATION);
-    if (viewId == 0
-        || viewId == compactedViewId
-        || generation.state().getRemovalCount() < minRecordCount) {
+    return generation.state().getRemovalCount() < minRecordCount
+        ? OptionalInt.empty()
+        : OptionalInt.of(minRecordCount);
+  }
+
+  private Optional<Callable<?>> prepareCompaction(PublishedState published) {
+    long viewId = published.viewId();
+    OptionalInt minRecordCount = findCompactionThreshold(published.generation());
+    if (viewId == 0 || viewId == compactedViewId || minRecordCount.isEmpty()) {
       return Optional.empty();
     }
     compactedViewId = viewId;
     return Optional.of(() -> {
-      linkers.compactShards(viewId, minRecordCount);
+      linkers.compactShards(viewId, minRecordCount.getAsInt());
       return viewId;
     });
   }
