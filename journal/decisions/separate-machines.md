@@ -119,3 +119,8 @@ The machines were 89% idle. The query's 162 rounds are 1.6 s of its 2.7 s, and i
 | shuffler layout | 306 to 329 | 4% | 2% | 0% | 0% | 94% | 164 | 77 | shuffler 2.8, site 1.1, control 0.4, aggregator 0.3, linker 0.2, gateway 0.1 | node10 27% |
 
 The four steps run one after another, and each is bound by one machine: that of the largest sites' first replicas, that with two linkers, and the lease holder's.
+
+## The second question
+
+The queue, the hedges, the circuits and the load have changed since, and the links have a send window that was tested only on an emulated link. What do they gain on
+the same layout of machines, and is the wait shorter with that window or without it?
