@@ -75,7 +75,7 @@ for the other home's whole backlog, although it is older than that work. Leases 
 
 | question | chosen | rejected, and why |
 |---|---|---|
-| What does a lease report? | The part of its planned bytes. In 200 leases of the harness at 42M records, the first worker sent 0.84 to 1.22 times the plan | Its bytes or its rate, which show a gateway the layout's size and the capacities |
+| What does a lease report? | The part of its planned bytes. In 200 leases of the harness at 42M records, the first worker sent 0.84 to 1.22 times the plan. A small `select: all` query sent under half, so a lease is measured against the last report of a finished one | Its bytes or its rate, which show a gateway the layout's size and the capacities |
 | Does progress alone start a hedge? | Only on a slow triple. Elsewhere it only prevents one | Whenever the other home would be earlier. Healthy triples then repeated over 1% of their work in one test |
 | From how many reports? | Two. Bytes come in bursts, but in 198 replayed leases on idle links no extrapolation exceeded 1.15 times the duration, and a slow triple needs 2 | Four. The p99 below was then 6.4 s on 2 triples |
 | When? | Only in the evaluation, and while no older lease runs | Always. A cold or a delayed lease would exclude a healthy triple, and a cold one would then never get warm |

@@ -198,7 +198,9 @@ class LeaseFaultTest {
       older.awaitOutcome(olderLease);
 
       assertThat(younger.listProgressShares()).isEmpty();
-      assertThat(older.listProgressShares()).doesNotHaveDuplicates().hasSizeBetween(8, 15);
+      List<Double> shares = older.listProgressShares();
+      assertThat(shares).doesNotHaveDuplicates().allMatch(x -> x > 0 && x < 1 && 16 * x % 1 == 0);
+      assertThat(shares).as("an extrapolation needs two").hasSizeGreaterThan(1);
     }
   }
 

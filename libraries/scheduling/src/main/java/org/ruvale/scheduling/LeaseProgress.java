@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The reports of one lease's progress. */
 final class LeaseProgress {
+  private static final double SHARE_STEP = 1 / 16.0;
+
   private record Report(double share, double seconds) {}
 
   private @Nullable Report first;
@@ -17,20 +19,28 @@ final class LeaseProgress {
     }
   }
 
-  /** Returns the time from the last report to the end, at the speed between the reports. */
-  OptionalDouble extrapolateSeconds() {
+  /** For a finished lease: returns about the share at which it has ended, or 1 without a report. */
+  double getEndShare() {
+    return last == null ? 1 : Math.min(1, last.share() + SHARE_STEP);
+  }
+
+  /**
+   * Returns the time from the last report to {@code endShare}, at the speed between the reports. A
+   * share is a part of estimated bytes, so a query's leases can end well below 1.
+   */
+  OptionalDouble extrapolateSeconds(double endShare) {
     return first == null || last == null || first.equals(last)
         ? OptionalDouble.empty()
         : OptionalDouble.of(
-            (1 - last.share())
+            Math.max(0, endShare - last.share())
                 * (last.seconds() - first.seconds())
                 / (last.share() - first.share()));
   }
 
   /** Returns the time left, at least that since the last report; infinity without two reports. */
-  double estimateRemainingSeconds(double nowSeconds) {
+  double estimateRemainingSeconds(double endShare, double nowSeconds) {
     double silentSeconds = last == null ? 0 : nowSeconds - last.seconds();
-    return extrapolateSeconds().stream()
+    return extrapolateSeconds(endShare).stream()
         .map(x -> Math.max(x - silentSeconds, silentSeconds))
         .findAny()
         .orElse(Double.POSITIVE_INFINITY);

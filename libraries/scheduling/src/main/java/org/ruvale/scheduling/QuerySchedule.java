@@ -89,7 +89,7 @@ public final class QuerySchedule {
   }
 
   /** The first leases that have finished the current stage. */
-  private record Finish(double durationSeconds, int taskCount) {}
+  private record Finish(double durationSeconds, int taskCount, double endShare) {}
 
   private record Choice(TripleGroup group, TaskDivision division) {}
 
@@ -264,13 +264,13 @@ public final class QuerySchedule {
     double expectedSeconds = median.durationSeconds() * Math.max(1, taskRatio);
     double lateSeconds = computeStageSeconds(node, nowSeconds) - expectedSeconds;
     String triple = node.lease.triple();
-    if (node.progress.extrapolateSeconds().orElse(0)
+    if (node.progress.extrapolateSeconds(median.endShare()).orElse(0)
         > MIN_LATE_SECONDS + SLOW_DURATION_RATIO * expectedSeconds) {
       loads.getSlowTriples().addTriple(triple, nowSeconds);
     }
     double remainingSeconds =
         Math.min(
-            node.progress.estimateRemainingSeconds(nowSeconds),
+            node.progress.estimateRemainingSeconds(median.endShare(), nowSeconds),
             loads.getSlowTriples().containsTriple(triple, nowSeconds)
                 ? Double.POSITIVE_INFINITY
                 : lateSeconds);
@@ -370,7 +370,10 @@ public final class QuerySchedule {
   private void recordFinish(Node node, double nowSeconds) {
     if (node.lease.index() < roots.size()) {
       finishes.add(
-          new Finish(computeStageSeconds(node, nowSeconds), node.lease.tasks().cardinality()));
+          new Finish(
+              computeStageSeconds(node, nowSeconds),
+              node.lease.tasks().cardinality(),
+              node.progress.getEndShare()));
     }
   }
 

@@ -93,6 +93,23 @@ class QueryScheduleTest {
     assertThat(startQuery.apply(12.0)).anyMatch(x -> x.triple().equals(late.triple()));
   }
 
+  /** The query sends half of its estimated bytes. */
+  @Test
+  void progressIsMeasuredAgainstThatOfTheFinishedLeases() {
+    var query = new QuerySchedule(new TripleLoads(_ -> 0), 1, Policy.EARLIEST_FINISH);
+    List<Lease> leases = query.grantLeases(this::listGroups, 0);
+    leases.forEach(lease -> query.recordFetched(lease, 0));
+    query.recordDebit(0);
+    query.recordProgress(leases.getLast(), 0.0625, 0.25);
+    query.recordProgress(leases.getLast(), 0.25, 1);
+    for (Lease lease : leases.subList(0, 2)) {
+      query.recordProgress(lease, 0.4375, 0.9);
+      query.recordEvaluated(lease, 1);
+    }
+
+    assertThat(query.grantLeases(this::listGroups, 1)).isEmpty();
+  }
+
   @Test
   void roundRobinGivesAnyThreeAdjacentTasksToThreeTriples() {
     List<Lease> leases =
