@@ -60,6 +60,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Estimators that describe the cohort](decisions/estimators.md)
 - [Predicting a release in the dry run](decisions/dry-run-predictions.md)
 - [Newton fits](decisions/newton-fits.md)
+- [Damped Newton fits](decisions/damped-newton-fits.md)
 - [Differences between the counts of a study](decisions/count-differences.md)
 
 ### Secure computation

@@ -277,7 +277,7 @@ cluster publishes at once; [epochs](../../docs/design/epochs.md#acknowledgement)
 The oracle checked 305 answers, a sample of these runs' 4,974 and the exact queries, and rejected 63. It
 then ignored the default birth dates that sites learn. On 126 answers from a second load, that oracle
 rejected 31, all with an age, and the corrected one rejected one. Three coefficients of that fit lay outside their bounds, because of
-[rounding in the fits](newton-fits.md).
+[rounding in the fits](damped-newton-fits.md).
 
 ## Against release 0.1.0, at 4.2M records
 

@@ -8,7 +8,7 @@ cohorts from a population and compares intervals with R on exact values.
 |---|---|---|
 | censoring inside a bin | the actuarial rule: 0.560 where 0.499 is right | person-time on subintervals; the interval bounds the binning, and is conservative (98 to 100%) |
 | rare covariate patterns | gating each pattern: drops multimorbid persons, 0.260 where 0.158 is right | gate the totals, and fit all noisy cells; the score is linear in them |
-| a number as a covariate | a grid of 16 values: its bias allowance made intervals 2.6 times R's at 1,000,000 persons | [Newton steps](newton-fits.md) |
+| a number as a covariate | a grid of 16 values: its bias allowance made intervals 2.6 times R's at 1,000,000 persons | [Newton steps](damped-newton-fits.md) |
 | a mean that counts 5 persons | | gate the distance from each bound, for no epsilon; a long tail with wide bounds is then released in 20% of runs at 5,000 persons |
 
 Model-based Poisson intervals missed in 26 of 200 runs, because the test's hazard falls. A dispersion

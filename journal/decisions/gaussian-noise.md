@@ -16,7 +16,7 @@ only from 18 vectors on. Its thresholds are lower from about 4 vectors on, since
 | **a pool of sections, each of which must get less noise in every vector** | no statistic of an existing query gets more noise |
 
 Across sections, rho follows the shares of epsilon. Within one it follows the squared weights, so the ratios on which the estimators were tuned stay.
-The steps of a fit, the flags of differences and the capacities keep their pure epsilon. The L1 sensitivities serve as L2 ones: one person can put all into one statistic.
+The flags of differences and the capacities keep their pure epsilon; [a fit](newton-fits.md) is always in the pool. The L1 sensitivities serve as L2 ones: one person can put all into one statistic.
 
 The flags of differences skip sums whose noise has a standard deviation of 10. That rule estimated the noise from the shares of epsilon, which would have
 overstated Gaussian noise and so skipped needed tests. It now reads the allocated noise.

@@ -1,127 +1,55 @@
 # Newton fits
 
-A table of covariate patterns cannot hold ten covariates with numbers among them, and its noise grows
-with the patterns. It stays for small designs: it is exact, and needs one pass where Newton needs five.
+**Problem.** Beside six rare Booleans with strong effects, 22% of the [damped fit's](damped-newton-fits.md) Poisson and Cox intervals covered an exposure's effect of 0. Five damped steps stopped far
+from the optimum, the information came from an earlier step, and nothing rescaled narrow or correlated numbers. Four rounds of allowances had not cured that.
 
-| noise for a score of 11 coefficients, with about half of epsilon 1 (calculated) | variance |
-|---|---|
-| Gaussian by zCDP, each operator adding half the variance | 338 |
-| Laplace | 168 |
-| K-norm in the maximum norm (chosen): a score lies in a cube, so nothing is clipped | 36 |
+**Design.** Whiten, bound each unit by weights, search, and take the estimate and covariance from one last pass, all under zCDP. A floating-point prototype covered in 14 hard designs.
+Objective perturbation, subsample-and-aggregate, pure epsilon, clipping of scores instead of weights, and no whitening had each failed there.
 
-Clipping standardized scores was rejected on paper, since it changes the estimate of a misspecified model.
+Figures below are coverage and median width relative to R's, from 24 to 40 runs of 50,000 persons at epsilon 1, unless they say otherwise. Differences under 0.1 or 4 points are noise.
 
-## Widths
+## From the prototype to a circuit
 
-Ten covariates, two of them numbers, on 50,000 persons of `CoverageTest`'s population, at epsilon 1, in
-plaintext. Widths are each coefficient's mean, relative to R's; the target is 1.5.
+The prototype's circuit was calculated at 34,000 bits for a person and 1,450 rounds in a logistic fit of ten covariates, and at 75,000 and 2,350 in a Cox fit.
 
-| model | at first (150 runs) | with a ridge of the information's noise (150) | after the search below (1,000) | its coverage |
-|---|---|---|---|---|
-| logistic | 1.15 to 1.38 | 1.06 to 1.32 | 1.03 to 1.27 | 94 to 96% |
-| Poisson | 1.18 to 1.72 | 1.16 to 1.63 | 1.18 to 1.52 | 94 to 97% |
-| Cox | 1.90 to 3.78 | 1.30 to 2.15 | 1.19 to 1.65 | 94 to 98% |
-
-The shares of epsilon were searched one at a time on this population, on the worked drug study, and on
-generated admissions with 0.9% and 6% deaths. The figure in each row is the search's objective, about the
-root mean square of widths and errors; 40 to 200 runs make differences under 0.05 noise.
-
-| change | effect |
-|---|---|
-| the cap grows by 1.25 at 4 standard deviations, not by 1.5 at 2.5 | 1.51 to 1.46, and a further 0.03 |
-| a prior variance of 0.02 for correlations, not 0.09 | 1.43 to about 1.39 |
-| correlations over all units first, updated by those over the events; intervals' steps relative to their mean | the widest Cox interval with 6% deaths, 5.8 to 2.0 |
-| rejected: the logarithm of each level's ratio as its step | 1.51 to 1.63; the terms count the same noise twice |
-| rejected: a curvature term in the intercept's step | no change |
-| rejected: a cap of 1.15 and four steps | Cox 1.47 at most, but one Poisson coefficient covered in 84% |
-
-With a cap of 1.4, the last score's noise alone gives the rarest Cox coefficient about 1.4.
-
-### The second round
-
-The variance of cube noise grows with the square of the vector's length, and 4 of the last Cox score's 15 sums were
-not coefficients. Each row is one change's effect on the widest Cox interval, in 150 to 600 runs.
-
-| change | effect |
-|---|---|
-| the last score leaves out the intervals; the step before predicts them | 1.61 to 1.52 |
-| the last score is averaged with that prediction | 0.02 to 0.03 |
-| no pairs over the events, where their noise exceeds the first step's | 0.03 |
-| stronger damping | 0.03 |
-| rejected: a smaller allowance for the cap, 0.5 of the censored hazard | 0.02, but a Poisson coefficient covered in 91.7% |
-| rejected: the baseline from each interval's events and time | up to 0.04, but a hazard ratio of 15 covered in 74%, against 87% |
-
-The widest intervals are now 1.27, 1.47 and 1.48 times R's, and the lowest coverage is 93.9% (3,000 runs on new seeds).
-A Cox fit sends 12,800 bits for a unit, against 13,500.
-
-The Cox fit of `tools/verification/study-queries/` lost `diabetes` in 12% of runs on the 42M generated records. Its 52,900 persons have
-3,250 deaths, 298 of them in that level, and the events' margins had a fixed tenth of epsilon: a noise of about 75. Their share
-now grows to a fifth as the events get fewer. No coefficient was lost in 3,000 runs, and that interval went from 1.77 to 1.52
-times R's. Two other methods failed there: model weights released the level in 69%, and the method for rare events gave 3.0.
-
-### Other designs
-
-Tuning on one design hid three coverage faults. The first was new, and the others were older.
-
-| design | lowest coverage | cause and change | then |
-|---|---|---|---|
-| a hazard ratio of 15, 12,000 persons | 89% | Steps on the events' information fall short. The damping and the allowance now depend on the effect. | 94.5% |
-| nearly collinear covariates and an omitted interaction, 400,000 persons | 78% | The interaction correlates two columns among the events only. The allowance uses each correlation's drift. | 97% |
-| the Poisson model above, 100,000 persons | 91.7% | The cap's bias grows with the cohort, in standard errors. The cap now starts higher. | 93.2% |
-
-| Cox model on 50,000 persons (300 to 1,000 runs) | released before, widest | now |
+| prototype | circuit | gain |
 |---|---|---|
-| 10 bins | 99.9%, 2.31 | 100%, 1.86 |
-| one strong, misspecified effect | 87%, 3.10 | 99.6%, 2.79 |
-| two moderately correlated covariates | 99%, 2.36 | 100%, 1.87 |
-| two nearly collinear pairs among seven covariates | 39%, 5.8 | 75%, 8.0 |
+| whitens each row | whitens the sums, by public integers; a unit needs only a bound of its norm, from rounded tables | no product of a weight and a whitened coordinate |
+| clips exact norms after the weights | a minimum with a cap from a table, and a convexity argument | no square root, no division, and no second norm |
+| the largest norm over all knots | the triangle inequality, with a public radius | no maximum over knots |
+| integrals of the basis for each unit | totals for each cell of the exit, and public means of the basis | the knots cost no gates |
+| nine passes | a noisy stopping test | with 9 passes 242 MB and 1,291 rounds (logistic), and 440 MB and 1,821 (Cox); with 3, 97 MB and 541, and 185 MB and 762; the pass at raised bounds adds a fifth |
 
-## The fixed point
+A search on a sample of a large cohort was not built. A sample by position is not private, since one added person moves all later ones. It needs a secret bit that
+is stable for each person, and a compaction by it.
 
-At 42M records the oracle rejected a fit whose coefficients were over 0.05 standard errors from its own. The first version
-had one resolution: 16 bits for a probability, 12 for a predictor, and 8 segments of interpolation for each integer. It assumed that
-rounding errors average out, but all persons of a covariate pattern have the same one. The predictor's step was the first suspect;
-the resolution of a small probability, and of its weight in the information, was far worse.
+## What failed
 
-| largest error without noise, in standard errors | one resolution | chosen by `Precision` |
+| attempt | result | then |
 |---|---|---|
-| a logistic model of the standard load, 1.3M persons | 0.24 | 0.015 |
-| logistic, Poisson and Cox models, 180M persons | 0.78, 0.35, 0.26 | 0.005 at most |
-| a logistic model with 4,000 events among 180M persons | 39 | 0.004 |
+| stop when the step is short | Damping hid the rare levels' distance: 3.4 times R's width beside six Booleans. | The test also needs each level's noise to be small. |
+| grow the bounds during the search, as the prototype does | The information's noise tripled, and the stopping test never passed. | They grow once, followed by one pass. |
+| grow them only for the last pass | A wrong model's optimum moves with the weights. The last step was 14 standard errors long, and a rare level covered in 77%. | That one pass shortens it to 7. |
+| the information's bound from the longest row of any time | The outer knots' rows are long, but have little hazard. Ten covariates covered in 87 to 90%. | A second index, with a factor for each cell. |
+| the weak prior in the variance that grows with the step | An empty or collinear level made every interval null. | That variance assumes a step of 1. |
+| count the information's eigenvalues within the noise as 0 | It kept collinear terms null, but so were 30% of a strong exposure's fits. | Only negative ones do. |
+| choose all settings at 50,000 persons | At 20,000, the exposure beside six Booleans covered in 79%: the levels' unresolved steps all have one sign, and the prior took them as independent. | Their leaks add up in full, and the search damps less: 94%. |
+| correct the estimate by the removed residuals, along the removed rows' mean | That mean's noise was as large as the bias. | They only widen the intervals. |
+| removed expected events capped at 1, but not the removed events | Their difference was 462 in a correct model. | Both stop at the same time. |
+| stop a Poisson unit's follow-up at the cap | Under a falling hazard, a log ratio of about 3 became 4.3, and no interval covered. | Weights alone, up to 8 expected events. |
+| weights in 64ths | Those units' weights rounded to 0. | 256ths. |
+| whiten by the weighted information alone | Stops emptied the late knots, whose rows grew and stopped all units earlier: 40% of the events were removed. | A knot's floor is 0.7 of its events. |
+| offsets from the life table | They include the risk set's mean risk. A skewed number covered in 42%, and without offsets in 82%. | Their shape is one more fitted function. |
+| a constant hazard in each of 25 cells | That number covered in 65 to 90%. | The hazard follows the spline within a cell. |
+| one histogram of days to find peaks | A peak of 20 days in 10,000 persons was hidden: 11 of 20 intervals missed. | One more pass splits intervals with many events. |
+| a smooth basis across the day on which one level is censored | 2.4 standard errors of bias at a million persons, also without noise. | A knot on each side of that day. |
+| always stop after 7 passes | A log odds ratio of 6 takes six steps, so the search ended just short, and the intercept covered in 83%. | Up to 3 more, if the noise is small. |
+| require a level's information to exceed 10 by three deviations | Levels with thousands of events were null where weights were small. | The test applies only if the noise is under 10 events. |
 
-At epsilon 1, the last model's intervals covered in 28%, and now do in 96%. Only the last steps need the finer
-resolution. It costs up to about 1% more bits at 50,000 persons, and 2 to 4% at 2M.
+The first ten-covariate simulations seemed to be 2.3 times too wide, and correlated numbers 38 times. That was the old allowance for clamping, not the fit.
 
-Rounding a number to 1,024 values is the same kind of fault: with a standard deviation of 6 steps it lowered the
-slope by 0.26%, which was 6 standard errors at 180M persons. A unit's sensitivity has no bits left for more values, so the
-standard error allows for it.
+## What it costs
 
-## Rare events
-
-With 1,500 deaths among 165,000 persons, a noisy table of 1,024 patterns gave no fit: each level's sum has
-a noise of 31, and comorbidities have 40 to 180 deaths. Steps on residuals released 4 of 12 coefficients.
-Summing the events once, and only the small expected events in each step, releases 10 of 12 in every run, one in
-93% and one in 39%, at 1.2 to 2.8 times R's width. Passes over the units would have cost the standard load's
-largest regressions gigabytes, so these steps sum over the secret table, which needs no gates.
-
-A level that is released in under half of the runs is released when noise has raised its events. Those
-intervals cover in about 90%. Widening by the distance from the threshold changed that by under 3 points;
-more epsilon for the last margins raised it from 85%.
-
-That 90% was for levels released in about half of the runs. A sweep from 25,000 to 100,000 persons found 60 to 76%
-for levels released in a tenth. The test that selects them is the margin for delta, not the minimum of events.
-Standard errors now grow by 1 + (margin / events)^3. On new seeds (1,000 runs at five sizes, logistic and Cox) the lowest
-coverage is 93.1%. The price is the widest interval at 50,000 persons: 2.6 to 3.9 times R's in the logistic model, and 2.9 to
-4.2 in the Cox model. A factor of at most 1.5 left those levels at 85%. An asymmetric interval would cost less, since all
-misses are too high, but a fit's output has one standard error for each coefficient.
-
-Where some units' risk is far above the cap, the cap grows too slowly: intervals still covered, but were 19
-times R's at 1,000,000 persons. So from 3,000 events times epsilon, the steps sum residuals again.
-
-## The minimum of persons
-
-The first version showed a coefficient if its noisy weight exceeded 10 by three standard deviations, so
-nothing tested a true count. An exact test alone would leak whether a count is 9 or 10. Separate noisy
-person counts with a margin for delta would have needed about 7,000 persons in a level, for 3% of epsilon.
-Now the margins that the steps measure anyway are the noisy half, and the exact half stays on shares until
-they pass. The price: at 5,000 persons, levels under about 1,200 persons are no longer shown.
+The damped fit had no weights, because its noise was bounded in the maximum norm. With ten covariates on 50,000 persons, its widest Poisson and Cox intervals were 1.48 and 1.50 times R's.
+The weights remove about 3% of those misspecified models' events, mostly of persons with several rare diagnoses. Without an allowance, the rarest level covered in 70 to 85%; with it,
+the widest intervals are about 1.9 and 1.7 times R's. Larger bounds instead gave over 2. The logistic model's is 1.35, against 1.28.

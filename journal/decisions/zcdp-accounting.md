@@ -35,8 +35,5 @@ network's limit on one query applies to that price too, so a gateway cannot pass
 
 ## What it does not give
 
-A Newton fit keeps its pure epsilon, which costs epsilon² / 2. The default limit on one query leaves it 0.33. Charging each step's own square would gain a factor, but the steps' shares depend on
-noisy data; fits with Gaussian passes would remove the limit.
-
 A study may have 256 measures, but the flags of differences still compare at most 32,768 pairs of counts in all groups: 256 rates without groups, or 181 in two. 255 rates
 have 33,151 totals and 104,000 estimated gates for each record.

@@ -44,7 +44,6 @@ find_quantiles <- function(values, probabilities) {
   list_values(quantile(values, probabilities, na.rm = TRUE, type = 1))
 }
 
-early_death <- "died & days < 730"
 years <- pmin(persons$days, 730) / 365.25
 deaths <- persons$died & persons$days <= 730
 few_terms <- c("sex", "I(age >= 65)", "weight")
@@ -96,7 +95,7 @@ values <- list(
   `Poisson regression, 10 covariates` = summarize_fit(glm(
     reformulate(c(ten_terms, "offset(log(years))"), "deaths"), poisson, persons
   )),
-  `Cox regression, 10 covariates` = fit_cox(ten_terms, 730, early_death),
+  `Cox regression, 10 covariates` = fit_cox(ten_terms, 730),
   `logistic regression, rare events` = summarize_fit(
     glm(reformulate(ten_terms, "I(died & days < 12)"), binomial, persons)
   ),

@@ -25,7 +25,7 @@ import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.mpc.check.LocalReplay;
 import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.circuit.CircuitGoal;
-import org.ruvale.mpc.noise.CubeNoise;
+import org.ruvale.mpc.noise.DiscreteGaussian;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
@@ -229,19 +229,16 @@ public final class QueryCircuit {
   public long[] sampleFitNoise(
       Party party, FitPass pass, SecretBytes operatorNoiseKey, byte[] epochContentDigest) {
     byte[] dataDigest = Bytes.concat(pass.computeDigest().asBytes(), epochContentDigest);
-    List<CubeNoise.Cube> cubes =
-        pass.vectors().stream()
-            .map(x -> new CubeNoise.Cube(x.statistics().size(), x.noiseScale()))
-            .toList();
+    double[] sigmas = pass.listSigmas();
     long[] noise =
         LocalReplay.computeSums(
             party,
             nested ->
-                CubeNoise.sample(
+                DiscreteGaussian.sampleEach(
                     nested,
                     exchangeNoiseKeys(nested, plan, FIT_NOISE_LABEL, operatorNoiseKey, dataDigest),
-                    cubes));
-    return finishStage(party, noise, Set.of(SelfTest.NOISE));
+                    sigmas));
+    return finishStage(party, noise, EnumSet.of(SelfTest.NOISE, SelfTest.GAUSSIAN_NOISE));
   }
 
   /** Opens the noisy statistics of a pass, given additive shares of its totals and its noise. */

@@ -80,7 +80,7 @@ class FitPassProgramTest {
       List<FitPass> passes = recordPasses(plan, cohortSize / UNIT_COUNT, rows);
       UnitPlanes units = createPlanes(plan.tabulation(), rows);
 
-      assertThat(passes).hasSizeGreaterThanOrEqualTo(5);
+      assertThat(passes).hasSizeGreaterThanOrEqualTo(4);
       for (FitPass pass : passes) {
         List<long[]> shares =
             new InMemoryNetwork()

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.simulation.PlaintextRecord;
 import tools.jackson.databind.JsonNode;
 
@@ -44,6 +43,7 @@ class ConfoundingTest {
     "logistic, 0, 200000, 1e15, 0",
     "Poisson, 1900, 2100, 1, 20",
     "Poisson, 1000, 3000, 1, 0",
+    "Cox, 1900, 2700, 1, 18",
     "Cox, 1900, 2100, 1, 18",
     "Cox, 1000, 3000, 1, 0"
   })
@@ -57,28 +57,6 @@ class ConfoundingTest {
 
     assertThat(coverage).matches(Coverage::isNominal);
     assertThat(coverage.releasedCount()).isGreaterThanOrEqualTo(minReleasedCount);
-  }
-
-  @ExpectedToFail(
-      value = "Noise sometimes raises a hidden number's variance above its threshold",
-      withExceptions = AssertionError.class)
-  @Test
-  void rarelyReleasedFitsBesideAHiddenNumberCover() {
-    CompiledQuery query =
-        compileMeasure(formatMeasure("Cox", "x: " + formatWinsorized("cost", 1900, 2700)), 1);
-    var random = new SplittableRandom(1);
-    var population =
-        new TestPopulation(
-            query.plan(),
-            Stream.generate(() -> createNumberRecord(random)).limit(TestPopulation.SIZE).toList());
-
-    Coverage coverage =
-        Stream.generate(() -> population.releaseCell(query, _ -> 1, random))
-            .limit(600)
-            .map(cell -> Coverage.checkInterval(cell.at("/confidence_intervals/1"), 0))
-            .reduce(Coverage.EMPTY, Coverage::addRuns);
-
-    assertThat(coverage.missCount()).isLessThanOrEqualTo(coverage.releasedCount() / 2);
   }
 
   @ParameterizedTest
@@ -109,17 +87,11 @@ class ConfoundingTest {
     assertCoverageBesideSixRareLevels("Cox", 0.43, 2.3, 6_000);
   }
 
-  @ExpectedToFail(
-      value = "With few events, noise also hides the sum of the levels' scores",
-      withExceptions = AssertionError.class)
   @Test
   void newtonFitWithFewEventsCoversBesideSixRareLevels() {
     assertCoverageBesideSixRareLevels("Poisson", 0.46, 1.6, 32_000);
   }
 
-  @ExpectedToFail(
-      value = "The allowance for several rare levels sums the scores of one term only",
-      withExceptions = AssertionError.class)
   @Test
   void newtonFitCoversBesideSixRareBooleans() {
     String booleans =
@@ -158,6 +130,7 @@ class ConfoundingTest {
             });
 
     assertThat(coverage).matches(Coverage::isNominal);
+    assertThat(coverage.releasedCount()).isGreaterThan(RUN_COUNT * 3 / 4);
   }
 
   /** The two numbers have a correlation of 0.98, and their difference is the confounder. */
@@ -172,36 +145,7 @@ class ConfoundingTest {
         simulateFits(formatMeasure(model, numbers), 1, ConfoundingTest::createCorrelatedRecord);
 
     assertThat(coverage).matches(Coverage::isNominal);
-  }
-
-  @ExpectedToFail(
-      value = "Noise sometimes lowers the correlation of two numbers below its threshold",
-      withExceptions = AssertionError.class)
-  @Test
-  void rarelyReleasedFitsBesideCorrelatedNumbersCover() {
-    String covariates =
-        "x: %s, y: %s"
-            .formatted(formatWinsorized("cost", 85, 185), formatWinsorized("pressure", 85, 185));
-    CompiledQuery query = compileMeasure(formatMeasure("Poisson", covariates), 1);
-    var random = new SplittableRandom(1);
-    var population =
-        new TestPopulation(
-            query.plan(),
-            Stream.generate(() -> createCorrelatedRecord(random))
-                .limit(TestPopulation.SIZE)
-                .toList());
-
-    Coverage coverage =
-        Stream.generate(() -> population.releaseCell(query, _ -> 1, random))
-            .limit(300)
-            .map(cell ->
-                Coverage.checkInterval(
-                    cell.path("confidence_intervals").path(cell.get("terms").size() - 1), 0))
-            .reduce(Coverage.EMPTY, Coverage::addRuns);
-
-    assertThat(coverage.missCount())
-        .as("%s", coverage)
-        .isLessThanOrEqualTo(coverage.releasedCount() / 2);
+    assertThat(coverage.releasedCount()).isGreaterThanOrEqualTo(18);
   }
 
   private static PlaintextRecord createCorrelatedRecord(RandomGenerator random) {

@@ -247,22 +247,8 @@ class CoverageTest {
     assertThat(outcomes)
         .allMatch(outcome -> outcome.releasedCount >= RUN_COUNT - RUN_COUNT / 1000)
         .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount))
-        // Plain bounds spend 4% of epsilon on the clamped shares.
-        .allMatch(outcome -> outcome.meanWidth <= (winsorizes ? 1.5 : 1.5 / 0.96));
-  }
-
-  /** The other simulations of this model leave out the few deaths of day 730. */
-  @ExpectedToFail(
-      value = "One of the first 200 fits has a null coefficient",
-      withExceptions = AssertionError.class)
-  @Test
-  void coxFitOfTenCovariatesWithTheEventsOfItsLastDayIsAlwaysReleased() {
-    String measure = "Cox regression, 10 covariates";
-    CompiledQuery query =
-        compileMeasure(TestQueries.MEASURES.get(measure).replace(" AND days < 730", ""), 1);
-
-    assertThat(simulateCohorts(measure, query, new TestPopulation(query.plan()), 50_000, RUN_COUNT))
-        .allMatch(outcome -> outcome.releasedCount >= RUN_COUNT - RUN_COUNT / 1000);
+        // The hazard models are misspecified, and allow for the residuals that weights remove.
+        .allMatch(outcome -> outcome.meanWidth <= (model.equals("logistic") ? 1.5 : 2));
   }
 
   /** Almost nobody is followed to day 1,095, so the last estimate must cover or have a reason. */
@@ -282,7 +268,7 @@ class CoverageTest {
 
   /** Almost every unit is at the lower bound of {@code x}, so the noise hides its variance. */
   @Test
-  void fitWithAHiddenNumberIsNullWithAReason() {
+  void hiddenNumberIsNullWithAReason() {
     CompiledQuery query =
         compileMeasure(
             "{type: logistic_regression, outcome: event, covariates: {male: male,"
@@ -292,7 +278,7 @@ class CoverageTest {
     JsonNode cell =
         new TestPopulation(query.plan()).releaseCell(query, _ -> 1, new SplittableRandom(1));
 
-    assertThat(cell.get("coefficients").isNull()).as("%s", cell).isTrue();
+    assertThat(cell.at("/coefficients/2").isNumber()).as("%s", cell).isFalse();
     assertThat(cell.get("warning").asString()).contains("narrow a number's min and max");
   }
 
@@ -332,12 +318,12 @@ class CoverageTest {
   /** The rarest levels are released in a tenth to a half of the runs, when chance adds events. */
   @ParameterizedTest
   @CsvSource({
-    "logistic, 25000, true",
-    "logistic, 35000, true",
-    "Cox, 35000, true",
-    "logistic, 25000, false",
-    "logistic, 35000, false",
-    "Cox, 35000, false"
+    "logistic, 14000, true",
+    "logistic, 20000, true",
+    "Cox, 20000, true",
+    "logistic, 14000, false",
+    "logistic, 20000, false",
+    "Cox, 20000, false"
   })
   void releasedIntervalsOfRareLevelsCover(String model, int cohortSize, boolean winsorizes) {
     String measure = model + " regression, rare events" + (winsorizes ? "" : PLAIN_BOUNDS_SUFFIX);

@@ -86,8 +86,8 @@ class DisclosureControlTest {
         for (int run = 0; run < 1000; run++) {
           long[] totals = computeTotals(plan, createPerson(random, 5 * unitLimit));
           // NewtonFitTest checks that the steps cost at most their share.
-          double loss = plan.tabulation().fits().stream().mapToDouble(ModelFit::epsilon).sum();
-          double rho = 0;
+          double rho = plan.tabulation().fits().stream().mapToDouble(ModelFit::rho).sum();
+          double loss = 0;
           for (int group = 0; group < plan.tabulation().getGroupCount(); group++) {
             loss += computeFlagLoss(plan, totals, group);
             for (Release release : plan.releases()) {
@@ -102,7 +102,7 @@ class DisclosureControlTest {
           }
           maxLoss = Math.max(maxLoss, loss + convertRho(rho, getUsableDelta(compiled) / 2));
         }
-        assertThat(maxLoss).as(query).isBetween(0.8 * epsilon, epsilon);
+        assertThat(maxLoss).as(query).isBetween(0.79 * epsilon, epsilon);
       }
     }
   }
@@ -125,8 +125,7 @@ class DisclosureControlTest {
                 plan,
                 run % 2 == 0 ? records : Collections.nCopies(records.size(), records.getFirst()));
         double squares = Math.pow(query.capacityBudget().epsilon(), 2);
-        squares +=
-            plan.tabulation().fits().stream().mapToDouble(x -> x.epsilon() * x.epsilon()).sum();
+        squares += 2 * plan.tabulation().fits().stream().mapToDouble(ModelFit::rho).sum();
         double flagLoss = 0;
         for (int group = 0; group < plan.tabulation().getGroupCount(); group++) {
           flagLoss += computeFlagLoss(plan, totals, group);

@@ -77,7 +77,7 @@ class EstimatorTest {
         "{type: logistic_regression, outcome: event, covariates: {a: male, b: NOT male}} | 1e15 | collinear",
         "{type: logistic_regression, outcome: event, covariates: {a: male, b: NOT male}} | 1 | collinear",
         "{type: logistic_regression, outcome: event, covariates: {cost: {value: cost, min: 0, max: 1e6}}} | 1 | too small",
-        "logistic regression, rare patterns | 0.1 | too small",
+        "logistic regression, rare patterns | 0.045 | too small",
         "{type: logistic_regression, outcome: event, covariates: {age: {value: age, bins: [20, 45, 65, 75, 90]},"
             + " d1: d1, d2: d2, d3: d3, d4: d4, d5: d5, d6: d6, d7: d7}} | 0.1 | would be biased"
       })

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -36,7 +37,7 @@ import tools.jackson.databind.JsonNode;
 /** The privacy loss of the Newton steps, and the coefficients that a fit withholds. */
 @Tag("statistical")
 class NewtonFitTest {
-  /** Cube noise costs twice a vector's largest change, divided by its scale. */
+  /** A change of d sigmas costs a rho of d^2 / 2. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -48,54 +49,67 @@ class NewtonFitTest {
         "Cox regression, 10 covariates | 1",
         "Cox regression, 10 covariates | 1000",
         "{type: cox_regression, time: days, event: died, bins: [0, 90, 730], covariates: {age: {value: age, min: 20, max: 89}, old: age >= 65}} | 1",
+        "{type: cox_regression, time: days, event: died, bins: [0, 730], covariates: {x: {value: days, min: 0, max: 5000}, age: {value: age, bins: [20, 21, 50, 90]}}} | 0.2",
+        "{type: poisson_regression, time: days, event: died, max: 730, covariates: {x: {value: cost, min: 0, max: 1000000}, y: cost > 50000}} | 1e15",
         "logistic regression, rare events | 5",
         "Cox regression, rare events | 5",
         "logistic regression, rare patterns | 1"
       })
-  void oneUnitCostsAtMostTheEpsilonOfTheFit(String measure, double epsilon) {
+  void oneUnitCostsAtMostTheRhoOfTheFit(String measure, double epsilon) {
     Plan plan = compileMeasure(measure, epsilon).plan();
     var population = new TestPopulation(plan);
-    // The cohort's size selects the schedule and the precision.
+    // The cohort's size selects the bounds and the precision.
+    double maxShare = 0;
     for (long weight : List.of(1L, 5L, 9_000L)) {
       var random = new SplittableRandom(1);
-      checkPrivacyLoss(plan, recordFit(plan, population, _ -> weight, random).passes, random);
+      List<FitPass> passes = recordFit(plan, population, _ -> weight, random).passes;
+      maxShare = Math.max(maxShare, checkPrivacyLoss(plan, passes, random));
+    }
+    if (epsilon <= 5) {
+      // With less noise, the bounds are far above any unit.
+      assertThat(maxShare).isGreaterThan(0.5);
     }
   }
 
-  private static void checkPrivacyLoss(Plan plan, List<FitPass> passes, RandomGenerator random) {
-    List<WeightedRows> units =
-        Stream.generate(() -> WeightedRows.of(List.of(createExtremeRow(plan, random))))
-            .limit(150)
-            .toList();
+  /** Returns the share of the fit's rho that the worst of some extreme units reaches. */
+  private static double checkPrivacyLoss(Plan plan, List<FitPass> passes, RandomGenerator random) {
+    List<long[]> rows = Stream.generate(() -> createExtremeRow(plan, random)).limit(100).toList();
 
     double loss = 0;
+    double plannedLoss = 0;
     for (FitPass pass : passes) {
+      double[] sigmas = pass.listSigmas();
       List<long[]> changes =
-          units.stream().map(unit -> pass.computeStatistics(unit.computeTotals(pass))).toList();
+          rows.stream()
+              .map(row -> WeightedRows.of(List.of(row)).computeTotals(pass))
+              .map(pass::computeStatistics)
+              .toList();
       int end = 0;
       for (FitPass.StatisticVector vector : pass.vectors()) {
         int start = end;
-        end += vector.statistics().size();
-        long maxChange =
-            changes.stream()
-                .flatMapToLong(x -> Arrays.stream(x, start, start + vector.statistics().size()))
-                .map(Math::abs)
-                .max()
-                .orElseThrow();
-        loss += 2.0 * maxChange / vector.noiseScale();
+        end += vector.sums().size();
+        double maxSquares = 0;
+        for (long[] change : changes) {
+          maxSquares =
+              Math.max(
+                  maxSquares,
+                  IntStream.range(start, end)
+                      .mapToDouble(index -> Math.pow(change[index] / sigmas[index], 2))
+                      .sum());
+        }
+        double plannedSquares = Math.pow(vector.sensitivity() / vector.sigma(), 2);
+        assertThat(maxSquares)
+            .as("the vector at %d of pass %s", start, pass.position())
+            .isLessThanOrEqualTo(plannedSquares);
+        loss += maxSquares / 2;
+        plannedLoss += plannedSquares / 2;
       }
     }
 
-    double expected = plan.tabulation().fits().getFirst().epsilon();
-    assertThat(loss).isBetween(0.6 * expected, expected);
-    assertThat(
-            passes.stream()
-                .flatMap(pass -> pass.vectors().stream())
-                .mapToDouble(vector -> 2.0 * ModelFit.UNIT_SENSITIVITY / vector.noiseScale())
-                .sum())
-        .as("the epsilon of all vectors")
-        .isBetween(0.999 * expected, expected);
+    double expected = plan.tabulation().fits().getFirst().rho();
+    assertThat(plannedLoss).as("the rho of all vectors").isBetween(0.999 * expected, expected);
     assertThat(passes).extracting(FitPass::computeDigest).doesNotHaveDuplicates();
+    return loss / expected;
   }
 
   @ParameterizedTest
@@ -134,6 +148,29 @@ class NewtonFitTest {
   }
 
   @Test
+  void acceptsUpTo64Coefficients() {
+    IntFunction<String> formatMeasure =
+        levelCount ->
+            "{type: logistic_regression, outcome: event, covariates: {bmi: {value: bmi, min: 18, max: 38}, age: {value: age, bins: %s}}}"
+                .formatted(IntStream.rangeClosed(20, 20 + levelCount).boxed().toList());
+
+    JsonNode cell = releaseCell(formatMeasure.apply(63), 1e15);
+
+    assertThat(cell.get("coefficients")).as("%s", cell).hasSize(64).allMatch(JsonNode::isNumber);
+    assertThatThrownBy(() -> compileMeasure(formatMeasure.apply(64), 1))
+        .hasMessageContaining("at most 64 coefficients");
+  }
+
+  /** Equal data and noise give equal passes, which the aggregators key their noise by. */
+  @Test
+  void rerunRepeatsEachPass() {
+    Plan plan = compileMeasure("Cox regression, 10 covariates", 1).plan();
+
+    assertThat(recordFit(plan, new SplittableRandom(1)).passes)
+        .isEqualTo(recordFit(plan, new SplittableRandom(1)).passes);
+  }
+
+  @Test
   void refusesTooManyFitsAndTooSmallAnEpsilon() {
     String measure = "Cox regression";
     assertThatThrownBy(() -> compileMeasure(measure, 0.001)).hasMessageContaining("at least 0.005");
@@ -142,6 +179,24 @@ class NewtonFitTest {
                 formatQuery("Cox regression, 10 covariates", 1, 1)
                     + "group_by: {a: d3, b: d4, c: d5, d: d6, e: d7}"))
         .hasMessageContaining("at most 16");
+  }
+
+  /** Under 10 of the youngest persons have both {@code d7} and the event. */
+  @ParameterizedTest
+  @CsvSource({"d2, 2, true", "d2, 1e15, true", "age < 23, 1e15, false", "age < 23, 20, false"})
+  void covarianceIsShownUnlessAPairOfLevelsIsRare(String level, double epsilon, boolean isShown) {
+    JsonNode cell =
+        releaseCell(
+            "{type: logistic_regression, outcome: event, covariates: {a: d7, b: %s, bmi: {value: bmi, min: 18, max: 38}}}"
+                .formatted(level),
+            epsilon);
+
+    assertThat(cell.get("coefficients")).as("%s", cell).allMatch(JsonNode::isNumber);
+    assertThat(cell.get("covariance").isArray()).as("%s", cell).isEqualTo(isShown);
+    for (int index = 0; isShown && index < 4; index++) {
+      assertThat(Math.sqrt(cell.get("covariance").get(index).get(index).doubleValue()))
+          .isCloseTo(cell.get("standard_errors").get(index).doubleValue(), within(1e-8));
+    }
   }
 
   /** The flag of a common level is cleared, as if a rare level had passed its noisy test. */
@@ -155,7 +210,8 @@ class NewtonFitTest {
     long[] fits = PlanFits.fitModels(plan, backend);
 
     assertThat(
-            IntStream.range(0, 5).filter(x -> Double.isNaN(Double.longBitsToDouble(fits[2 * x]))))
+            IntStream.range(0, 5)
+                .filter(x -> Double.isNaN(Double.longBitsToDouble(fits[x * (x + 3) / 2]))))
         .containsExactly(2);
   }
 

@@ -85,7 +85,7 @@ final class TestQueries {
         "{type: poisson_regression, time: days, event: died, max: 730, " + tenCovariates);
     MEASURES.put(
         "Cox regression, 10 covariates",
-        "{type: cox_regression, time: days, event: died AND days < 730, bins: [0, 60, 180, 365, 730], "
+        "{type: cox_regression, time: days, event: died, bins: [0, 60, 180, 365, 730], "
             + tenCovariates);
     MEASURES.put(
         "logistic regression, rare events",

@@ -601,9 +601,6 @@ class TimeToEventCoverageTest {
         .isGreaterThanOrEqualTo(0.8 * 6);
   }
 
-  @ExpectedToFail(
-      value = "The allowance is relative to a slope that is under half of the true one",
-      withExceptions = AssertionError.class)
   @Test
   void newtonCoxFitCoversIfNoiseHidesTheTailOfASkewedNumber(@TempDir Path directory)
       throws Exception {

@@ -201,12 +201,6 @@ public final class AssumedStatistics {
   /** See {@link FitStatistics#specifyStart}. */
   private void addFitStart(Measure.NewtonRegression regression) {
     FollowUp followUp = regression.followUp();
-    if (followUp != null && regression.model() == Measure.Model.COX) {
-      long duration = followUp.widths().stream().mapToLong(x -> x).sum();
-      followUp.widths().forEach(x -> rows.addAll(List.of(0.0, eventCount * x / duration)));
-      rows.add(nonEventCount);
-      return;
-    }
     addOutcomes(1);
     if (followUp != null && regression.model() == Measure.Model.POISSON) {
       rows.add((nonEventCount + eventCount / 2) * followUp.widths().getFirst());

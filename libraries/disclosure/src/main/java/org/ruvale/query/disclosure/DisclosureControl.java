@@ -53,8 +53,11 @@ public final class DisclosureControl {
   /** The part of epsilon for {@link SeparationFlags}, if the study has any. */
   private static final double SEPARATION_SHARE = 0.1;
 
-  /** Keeps the noise of a fit's smallest vector within 61 bits. */
+  /** A fit with less needs hundreds of thousands of events to show any coefficient. */
   private static final double MIN_FIT_EPSILON = 0.005;
+
+  /** The fixed point of a fit leaves its sums enough of their 64 bits for 2^28 units. */
+  private static final double FIT_UNIT_MAGNITUDE = 0x1p34;
 
   private static final double MAX_NOISE_SCALE = 1e15;
 
@@ -189,7 +192,8 @@ public final class DisclosureControl {
               component.section().rows().stream().map(Row::vector).distinct().toList(),
               getShare(component) * component.sectionShare(),
               parameters.unitLimit,
-              parameters.unitLimit));
+              parameters.unitLimit,
+              getFitShare(component)));
     }
     if (noisesPersonCounts) {
       // A person adds at most 1 to each of these counts.
@@ -200,7 +204,8 @@ public final class DisclosureControl {
               List.of(personCounts),
               PERSON_COUNT_SHARE * (1 - separationShare),
               count,
-              Math.sqrt(count)));
+              Math.sqrt(count),
+              0));
     }
     return demands;
   }
@@ -268,18 +273,21 @@ public final class DisclosureControl {
         * (noisesPersonCounts ? 1 - PERSON_COUNT_SHARE : 1);
   }
 
+  private double getFitShare(Component component) {
+    return component.design() == null ? 0 : getShare(component) * (1 - component.sectionShare());
+  }
+
   /** Adds a fit that starts from the last release, and the exact flags of its levels. */
   private void addFit(ModelFit.Design design, boolean usesTable, double share) {
-    double epsilon = parameters.computePureEpsilon(share);
     checkArgument(
-        epsilon / parameters.unitLimit >= MIN_FIT_EPSILON,
+        parameters.computePureEpsilon(share) / parameters.unitLimit >= MIN_FIT_EPSILON,
         "a model with a number or many levels needs an epsilon of at least %s for each index record",
         MIN_FIT_EPSILON);
     fits.add(
         new ModelFit(
             usesTable ? design.bindToTable() : design,
             releases.size() - 1,
-            epsilon,
+            allocation.getFitRho(share),
             getThresholdDelta(),
             parameters.unitLimit,
             parameters.minCellSize,
@@ -296,7 +304,7 @@ public final class DisclosureControl {
         fits.size() * parameters.groupCount <= MAX_NEWTON_FITS,
         "models with a number or many levels, times the groups, must be at most %s",
         MAX_NEWTON_FITS);
-    limitPopulation((double) ModelFit.UNIT_SENSITIVITY * parameters.unitLimit, 0x1p61);
+    limitPopulation(FIT_UNIT_MAGNITUDE * parameters.unitLimit, 0x1p61);
   }
 
   private void checkMagnitudes(Demand demand) {
@@ -320,10 +328,7 @@ public final class DisclosureControl {
         rows.stream().map(row -> new Statistic(toTerms(row.value()), getNoise(row))).toList();
     releases.add(new Release(statistics, listThresholds(thresholds), component.pooled()));
     if (component.design() != null) {
-      addFit(
-          component.design(),
-          component.fitUsesTable(),
-          getShare(component) * (1 - component.sectionShare()));
+      addFit(component.design(), component.fitUsesTable(), getFitShare(component));
     }
     flags.forEach(
         flag -> releases.add(new Release(List.of(), listThresholds(flag), component.pooled())));

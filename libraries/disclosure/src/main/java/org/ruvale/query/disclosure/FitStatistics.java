@@ -30,9 +30,8 @@ final class FitStatistics {
   private FitStatistics() {}
 
   /**
-   * Rows: the non-events and the events, and in a Poisson model the time steps. A Cox model has
-   * both counts for each interval, and for the units that are followed to the end. With follow-up
-   * only the events are thresholded.
+   * Rows: the non-events and the events, and in a Poisson model the time steps. With follow-up only
+   * the events are thresholded.
    */
   static Section specifyStart(Measure.NewtonRegression regression) {
     FollowUp followUp = regression.followUp();
@@ -40,25 +39,16 @@ final class FitStatistics {
       return MeasureStatistics.thresholdEventAndComplement(
           List.of(), regression.event(), List.of());
     }
-    Section section;
-    if (regression.model() == Measure.Model.COX) {
-      int intervalCount = followUp.widths().size();
-      Expression slot = add(followUp.interval().level(), followUp.isCompleted(regression.event()));
-      section =
-          MeasureStatistics.thresholdEventAndComplement(
-              List.of(new Tabulation.Factor(slot, intervalCount + 1)),
-              regression.event(),
-              List.of());
-    } else {
-      long end = followUp.widths().getFirst();
-      var time =
-          new Row(
-              new StatisticVector("person time", end, 1),
-              LinearForm.sumProducts(min(followUp.offset(), constant(end)), TRUE));
-      section =
-          MeasureStatistics.thresholdEventAndComplement(
-              List.of(), regression.event(), List.of(time));
-    }
+    long end = followUp.widths().getFirst();
+    var time =
+        new Row(
+            new StatisticVector("person time", end, 1),
+            LinearForm.sumProducts(min(followUp.offset(), constant(end)), TRUE));
+    Section section =
+        MeasureStatistics.thresholdEventAndComplement(
+            List.of(),
+            regression.event(),
+            regression.model() == Measure.Model.COX ? List.of() : List.of(time));
     return new Section(section.rows(), List.of(section.thresholdedCounts().getLast()));
   }
 
@@ -67,14 +57,13 @@ final class FitStatistics {
         regression.covariates().stream().map(FitStatistics::createTerm).toList();
     FollowUp followUp = regression.followUp();
     return followUp == null
-        ? new ModelFit.Design(included, terms, regression.event(), FALSE, FALSE, List.of(), 1, true)
+        ? new ModelFit.Design(included, terms, regression.event(), FALSE, 0, 1, true)
         : new ModelFit.Design(
             included,
             terms,
             regression.event(),
-            followUp.interval().level(),
-            followUp.offset(),
-            followUp.widths(),
+            min(followUp.offset(), constant(followUp.widths().getFirst())),
+            followUp.widths().getFirst(),
             followUp.getYearsPerStep(),
             regression.model() != Measure.Model.COX);
   }

@@ -18,7 +18,8 @@ import org.ruvale.query.plan.Noise;
  * <p>With Laplace noise, the vectors' epsilons add up, so the noise of n vectors grows with n.
  * Sections may instead pool their epsilons, and convert that sum and half of delta to one rho. With
  * Gaussian noise, the vectors' rhos add up, so the noise grows with the square root of n. A section
- * is in that pool only if all its vectors get less noise there.
+ * is in that pool only if all its vectors get less noise there. A Newton fit and its section are
+ * always in it.
  *
  * <p>In a project that accounts in zCDP, the query has a rho, and all noise is Gaussian: Laplace
  * noise of equal rho has at least twice the variance.
@@ -34,21 +35,27 @@ final class NoiseAllocation {
    *
    * @param l1Factor what one person adds to a vector in the L1 norm, over its unit sensitivity
    * @param l2Factor the same in the L2 norm
+   * @param fitShare the part of the budget for a Newton fit that follows the section, or 0
    */
   record Demand(
       String prefix,
       List<StatisticVector> vectors,
       double share,
       double l1Factor,
-      double l2Factor) {}
+      double l2Factor,
+      double fitShare) {}
 
   private final Map<StatisticVector, Allocation> allocations = new LinkedHashMap<>();
   private final double thresholdDelta;
+
+  /** The rho of a share of 1 in the pool. */
+  private double rhoPerShare;
 
   /** {@code delta} is for the thresholds and, if {@code rho} is 0, for the conversion. */
   NoiseAllocation(List<Demand> demands, double epsilon, double rho, double delta) {
     if (rho > 0) {
       demands.forEach(x -> allocateGaussian(x, epsilon * x.share, rho * x.share, allocations));
+      rhoPerShare = rho;
       thresholdDelta = delta;
     } else {
       thresholdDelta = allocateEpsilon(demands, epsilon, delta);
@@ -60,17 +67,18 @@ final class NoiseAllocation {
     demands.forEach(demand -> allocateLaplace(demand, epsilon * demand.share));
     List<Demand> pool = demands;
     while (!pool.isEmpty()) {
-      double poolShare = pool.stream().mapToDouble(Demand::share).sum();
+      double poolShare = pool.stream().mapToDouble(x -> x.share + x.fitShare).sum();
       double rho =
           ConcentratedPrivacy.computeRho(epsilon * poolShare, CONVERSION_DELTA_SHARE * delta);
       Map<StatisticVector, Allocation> pooled = new HashMap<>();
       pool.forEach(x -> allocateGaussian(x, epsilon * x.share, rho * x.share / poolShare, pooled));
       List<Demand> improved =
           pool.stream()
-              .filter(x -> x.vectors.stream().allMatch(y -> isSmaller(y, pooled)))
+              .filter(x -> x.fitShare > 0 || x.vectors.stream().allMatch(y -> isSmaller(y, pooled)))
               .toList();
       if (improved.size() == pool.size()) {
         allocations.putAll(pooled);
+        rhoPerShare = rho / poolShare;
         break;
       }
       pool = improved;
@@ -81,6 +89,11 @@ final class NoiseAllocation {
   /** Returns the delta that is left for all thresholds together. */
   double getThresholdDelta() {
     return thresholdDelta;
+  }
+
+  /** Returns the rho of a {@link Demand#fitShare}. */
+  double getFitRho(double fitShare) {
+    return rhoPerShare * fitShare / SCALE_ROUNDING_FACTOR;
   }
 
   Noise getNoise(StatisticVector vector) {

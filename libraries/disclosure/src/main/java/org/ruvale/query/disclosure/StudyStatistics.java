@@ -26,13 +26,8 @@ import org.ruvale.query.plan.Tabulation.Factor;
 final class StudyStatistics {
   private static final double TRUNCATION_SHARE = 0.1;
 
-  /** The part of a Newton fit's epsilon for the thresholded counts that it starts from. */
-  private static final double FIT_START_SHARE = 0.08;
-
-  /** The same for the life table of a Cox model whose few coefficients leave epsilon to spare. */
-  private static final double SMALL_COX_START_SHARE = 0.135;
-
-  private static final int MAX_SMALL_COX_COEFFICIENTS = 6;
+  /** The part of a Newton fit's rho for the thresholded counts that it starts from. */
+  private static final double FIT_START_SHARE = 0.035;
 
   /** The part of a section's epsilon for {@link #appendEventCount}. */
   private static final double EVENT_COUNT_SHARE = 0.05;
@@ -66,15 +61,6 @@ final class StudyStatistics {
 
   private StudyStatistics() {}
 
-  private static double getStartShare(Measure measure) {
-    return measure instanceof Measure.NewtonRegression regression
-            && regression.model() == Measure.Model.COX
-            && regression.covariates().stream().mapToInt(x -> x.listCoefficientNames().size()).sum()
-                <= MAX_SMALL_COX_COEFFICIENTS
-        ? SMALL_COX_START_SHARE
-        : FIT_START_SHARE;
-  }
-
   static List<Component> listComponents(Study study, TruthTables truthTables) {
     var equivalentSets = new EquivalentSets(truthTables);
     Study.Truncation truncation = study.truncation();
@@ -87,7 +73,7 @@ final class StudyStatistics {
     for (Study.Entry entry : study.entries()) {
       var excess = new ExcessStatistics(entry.measure());
       boolean hasFit = entry.measure() instanceof Measure.NewtonRegression;
-      double mainShare = hasFit ? getStartShare(entry.measure()) : 1 - excess.getShare();
+      double mainShare = hasFit ? FIT_START_SHARE : 1 - excess.getShare();
       Section main = MeasureStatistics.specifyMeasure(entry.measure());
       Expression included = and(retained, entry.getIncludedCondition());
       Section section =

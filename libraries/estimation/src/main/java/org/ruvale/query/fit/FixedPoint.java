@@ -1,5 +1,6 @@
 package org.ruvale.query.fit;
 
+import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.add;
 import static org.ruvale.query.expression.Expressions.clamp;
 import static org.ruvale.query.expression.Expressions.constant;
@@ -9,6 +10,7 @@ import static org.ruvale.query.expression.Expressions.multiply;
 import static org.ruvale.query.expression.Expressions.remainder;
 import static org.ruvale.query.expression.Expressions.step;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongUnaryOperator;
@@ -25,12 +27,14 @@ import org.ruvale.query.expression.Interval;
  * @param segmentsPerOne the segments of linear interpolation between two integer predictors
  */
 record FixedPoint(long one, long predictorOne, long segmentsPerOne) {
-  private static final long MAX_LOG_HAZARD = 12;
+  static final long MAX_LOG_HAZARD = 10;
 
   Expression applyExponential(Expression predictor) {
-    return interpolateFunction(
-        min(clampPredictor(predictor), constant(MAX_LOG_HAZARD * predictorOne - 1)),
-        StrictMath::exp);
+    return interpolateFunction(clampLogHazard(predictor), StrictMath::exp);
+  }
+
+  Expression clampLogHazard(Expression predictor) {
+    return clamp(predictor, new Interval(-getPredictorBound(), MAX_LOG_HAZARD * predictorOne - 1));
   }
 
   Expression applyLogistic(Expression predictor) {
@@ -38,21 +42,27 @@ record FixedPoint(long one, long predictorOne, long segmentsPerOne) {
         interpolateFunction(clampPredictor(predictor), FixedPoint::computeLogistic), constant(one));
   }
 
-  /**
-   * Returns p(1 - p) at the middle of the predictor's segment, times {@code denominator} and at
-   * most {@code max}.
-   */
-  Expression applyLogisticVariance(Expression predictor, long denominator, long max) {
+  /** Returns p(1 - p) at the middle of the predictor's segment, times {@code denominator}. */
+  Expression applyLogisticVariance(Expression predictor, long denominator) {
     return tabulateFunction(
         divide(clampPredictor(predictor), getSegmentLength()),
         segment -> {
           double probability = computeLogistic((segment + 0.5) / segmentsPerOne);
-          return Math.min(max, Math.round(denominator * probability * (1 - probability)));
+          return Math.round(denominator * probability * (1 - probability));
         });
   }
 
   static Expression divideRounded(Expression dividend, long divisor) {
     return divide(add(dividend, constant(divisor / 2)), divisor);
+  }
+
+  /** Returns the sum as a balanced tree, in which the first addends are the deepest. */
+  static Expression addAll(List<Expression> addends) {
+    var pending = new ArrayDeque<>(addends.stream().filter(x -> !x.equals(FALSE)).toList());
+    while (pending.size() > 1) {
+      pending.add(add(pending.remove(), pending.remove()));
+    }
+    return pending.isEmpty() ? FALSE : pending.remove();
   }
 
   /** Returns a look-up table over the whole range of {@code index}. */
@@ -86,17 +96,20 @@ record FixedPoint(long one, long predictorOne, long segmentsPerOne) {
             multiply(rise, remainder(predictor, getSegmentLength())), getSegmentLength()));
   }
 
-  /** Beyond the bounds, a probability rounds to 0 or 1. */
-  private Expression clampPredictor(Expression predictor) {
-    long bound = predictorOne * (long) Math.ceil(StrictMath.log(2.0 * one));
-    return clamp(predictor, new Interval(-bound, bound - 1));
+  Expression clampPredictor(Expression predictor) {
+    return clamp(predictor, new Interval(-getPredictorBound(), getPredictorBound() - 1));
+  }
+
+  /** Beyond this magnitude, a probability rounds to 0 or 1. */
+  private long getPredictorBound() {
+    return predictorOne * (long) Math.ceil(StrictMath.log(2.0 * one));
   }
 
   private long getSegmentLength() {
     return predictorOne / segmentsPerOne;
   }
 
-  private static double computeLogistic(double predictor) {
+  static double computeLogistic(double predictor) {
     return 1 / (1 + StrictMath.exp(-predictor));
   }
 }

@@ -9,13 +9,13 @@ import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.plan.FitPass;
 import org.ruvale.query.plan.ModelFit;
-import org.ruvale.query.plan.Noise;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Tabulation;
 
@@ -60,14 +60,16 @@ public final class PlanFits {
 
   /** Returns about the standard deviation of the noise in a fit's last score, for bounds of 1. */
   public static double estimateScoreDeviation(ModelFit fit) {
-    double share =
-        FitSchedule.create(fit.design(), 0, 1, 1, Information.Correlation.NONE)
-            .steps()
-            .getLast()
-            .score();
-    int dimension = 1 + fit.design().getCovariateCount() + (fit.design().isLogistic() ? 0 : 1);
-    return Math.sqrt(
-        PassBuilder.computeVariance(dimension, 2.0 * fit.unitLimit() / (share * fit.epsilon())));
+    // A whitened coordinate of a balanced indicator is twice its centred value.
+    return PassRunner.computeDeviation(fit, NewtonFit.MIN_SCORE_SHARE)
+        * Math.sqrt(1.0 + fit.design().getCovariateCount())
+        / 2;
+  }
+
+  /** Returns the units with which a level passes its threshold of persons in 95% of runs. */
+  public static long getLikelyLevelCount(ModelFit fit) {
+    return (long)
+        Math.ceil(Margins.computeThreshold(fit) + 1.645 * Margins.computeSizeDeviation(fit));
   }
 
   private static double[] fitGroup(
@@ -82,22 +84,18 @@ public final class PlanFits {
     Expression included = fit.design().included();
     Expression filter = fit.usesTable() ? included : restrictToGroup(included, groups, group);
     int tableOffset = group * plan.tabulation().getTotalCount() + fit.tableIndex();
-    Noise noise = plan.releases().get(fit.releaseIndex()).statistics().getFirst().noise();
-    double deviation = noise.isGaussian() ? noise.scale() : Math.sqrt(2) * noise.scale();
-    return new NewtonFit(fit, Arrays.copyOfRange(start, 1, start.length), deviation)
-        .fitModel(
-            (step, builder) -> {
-              FitPass pass = builder.buildPass(List.of(group, fit.releaseIndex(), step), filter);
-              return builder.readSums(
-                  fit.usesTable()
-                      ? backend.evaluateOnTotals(
-                          pass,
-                          x ->
-                              WeightedRows.readTable(fit.design().listFactors(), x, tableOffset)
-                                  .computeTotals(pass))
-                      : backend.evaluateOnUnits(pass));
-            },
-            levels -> openLevelFlags(levels, firstFlag, backend));
+    Function<FitPass, long[]> evaluateOnTable =
+        pass ->
+            backend.evaluateOnTotals(
+                pass,
+                totals ->
+                    WeightedRows.readTable(fit.design().listFactors(), totals, tableOffset)
+                        .computeTotals(pass));
+    var runner =
+        new PassRunner(
+            fit, group, filter, fit.usesTable() ? evaluateOnTable : backend::evaluateOnUnits);
+    return new NewtonFit(fit, Arrays.copyOfRange(start, 1, start.length), runner)
+        .fitModel(levels -> openLevelFlags(levels, firstFlag, backend));
   }
 
   /** Returns those of {@code levels} whose exact flag has passed. */

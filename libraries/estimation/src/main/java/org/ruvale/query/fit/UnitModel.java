@@ -6,182 +6,263 @@ import static org.ruvale.query.expression.Expressions.add;
 import static org.ruvale.query.expression.Expressions.and;
 import static org.ruvale.query.expression.Expressions.clamp;
 import static org.ruvale.query.expression.Expressions.constant;
+import static org.ruvale.query.expression.Expressions.divide;
 import static org.ruvale.query.expression.Expressions.less;
 import static org.ruvale.query.expression.Expressions.lessOrEqual;
+import static org.ruvale.query.expression.Expressions.max;
 import static org.ruvale.query.expression.Expressions.min;
 import static org.ruvale.query.expression.Expressions.multiply;
 import static org.ruvale.query.expression.Expressions.select;
 import static org.ruvale.query.expression.Expressions.subtract;
+import static org.ruvale.query.fit.FixedPoint.addAll;
+import static org.ruvale.query.fit.FixedPoint.computeLogistic;
 import static org.ruvale.query.fit.FixedPoint.divideRounded;
 import static org.ruvale.query.fit.FixedPoint.tabulateFunction;
+import static org.ruvale.query.fit.NormBound.LOG_STEP_COUNT;
+import static org.ruvale.query.fit.NormBound.computeLogIndex;
 
-import com.google.common.collect.Iterables;
-import com.google.common.math.LongMath;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Interval;
-import org.ruvale.query.fit.PassBuilder.BoundedSum;
+import org.ruvale.query.fit.CumulativeHazard.Exit;
 import org.ruvale.query.plan.ModelFit;
-import org.ruvale.query.plan.Tabulation.ProductSum;
 
 /**
- * A unit's observed and expected events at public coefficients, as integer expressions.
+ * A unit's weighted residual and information at public coefficients, as integer expressions.
  *
- * <p>A cumulative hazard has no bound, so follow-up is censored when it reaches a cap. That time
- * depends on the covariates alone, so the score keeps its mean of zero under the model. With {@link
- * FitSchedule.Method#RARE_EVENTS} the events are not censored, so the cap must bind for few units.
+ * <p>A unit's Mallows weight is at most 1, and so small that no outcome exceeds the {@link Bounds}.
+ * A cumulative hazard has no bound, so follow-up also stops before it would exceed them. The weight
+ * and that time depend on the covariates alone, so the score keeps its mean of zero.
+ *
+ * <p>Privacy rests on none of that. The last operation on each value is a minimum with a cap, which
+ * is the bound divided by the unit's {@link NormBound}.
  */
 final class UnitModel {
-  private static final long NUMBER_PRECISION = ModelFit.MAX_NUMBER_RANGE + 1;
-  private static final long MIN_HAZARD_WEIGHT_RANGE = 1 << 13;
-  private static final long MIN_LOGISTIC_WEIGHT_RANGE = 1 << 10;
+  /** Represents a Mallows weight of 1. */
+  static final long MALLOWS_ONE = 1 << 8;
 
-  /** Represents 1 in the sums that only adjust standard errors. */
-  private static final long COARSE_ONE = 1 << 7;
-
-  private final ModelFit.Design design;
-  private final Precision precision;
-  private final FixedPoint fixedPoint;
-  private final long one;
-  private final Expression predictor;
-  private final Expression uncapped;
-  private final long cap;
-  private final Weight observed;
-  private final Weight expected;
+  /** Represents 1 in a squared residual. */
+  static final long SQUARE_ONE = 1 << 8;
 
   /**
-   * Builds the expressions.
-   *
-   * @param intercept the log odds, or the logarithm of the factor of {@code baselineHazard}, where
-   *     all columns are 0
-   * @param slopes one for each of {@code columns}
-   * @param hazardCap the most expected events of one unit
+   * A stop shifts a Poisson model's estimand if the hazard changes with time, and a weight does
+   * not. So a weight alone bounds a unit with up to this many expected events in a full follow-up.
    */
+  private static final double MAX_WEIGHTED_POISSON_HAZARD = 8;
+
+  private static final long NUMBER_PRECISION = ModelFit.MAX_NUMBER_RANGE + 1;
+
+  /**
+   * One unit's values. Its score is {@code gain * gainFactor - loss} times its row at the exit,
+   * plus {@code earlierLoss} times the difference of its rows at and before the exit.
+   *
+   * @param cell the {@link Baseline}'s cell of the exit
+   * @param loss with {@link FixedPoint#one}, like {@code earlierLoss}, which is at most that
+   * @param information with {@link Precision#getWeightOne}
+   * @param removedGain what the weight and the stop remove of a positive residual, with {@link
+   *     #MALLOWS_ONE} and at most that; {@code removedLoss} is the same of a negative one
+   * @param isRemovalFollowed whether {@code removedLoss} has not reached its bound
+   * @param squaredResidual with {@link #SQUARE_ONE}
+   */
+  record Values(
+      Expression cell,
+      Expression gain,
+      long gainFactor,
+      Expression loss,
+      Expression earlierLoss,
+      Expression information,
+      Expression removedGain,
+      Expression removedLoss,
+      Expression isRemovalFollowed,
+      Expression squaredResidual) {}
+
+  private final ModelFit.Design design;
+  private final List<Column> columns;
+  private final double[] slopes;
+  private final NormBound.Indexes norms;
+  private final FixedPoint fixedPoint;
+  private final long one;
+  private final long weightOne;
+
+  /** The information's bound, relative to the square of the score's. */
+  private final double boundRatio;
+
   UnitModel(
       ModelFit.Design design,
-      BaselineHazard baselineHazard,
       List<Column> columns,
-      double intercept,
       double[] slopes,
-      double hazardCap,
+      NormBound.Indexes norms,
+      Bounds bounds,
       Precision precision) {
     this.design = design;
-    this.precision = precision;
-    fixedPoint = precision.chooseFixedPoint(hazardCap);
+    this.columns = columns;
+    this.slopes = slopes;
+    this.norms = norms;
+    fixedPoint = precision.chooseFixedPoint();
     one = fixedPoint.one();
-    cap = Math.round(hazardCap * one);
-    var cumulative = new ArrayList<Expression>();
-    if (design.isLogistic()) {
-      predictor = buildPredictor(columns, intercept, slopes);
-      uncapped = fixedPoint.applyLogistic(predictor);
-    } else {
-      double[] baseline =
-          baselineHazard.accumulateHazard(
-              Arrays.copyOfRange(slopes, design.getCovariateCount(), slopes.length));
-      double total = baseline[baseline.length - 1];
-      predictor = buildPredictor(columns, intercept + StrictMath.log(total), slopes);
-      Expression fullHazard = fixedPoint.applyExponential(predictor);
-      long fractionOne = chooseFractionOne(fullHazard);
-      uncapped =
-          divideRounded(
-              multiply(fullHazard, buildElapsedFraction(baseline, fractionOne)), fractionOne);
-      for (int edge : Iterables.skip(baselineHazard.periodStarts(), 1)) {
-        Expression fraction = constant(Math.round(fractionOne * baseline[edge] / total));
-        cumulative.add(
-            min(
-                min(uncapped, constant(cap)),
-                divideRounded(multiply(fullHazard, fraction), fractionOne)));
-      }
-    }
-    cumulative.add(min(uncapped, constant(cap)));
-    expected = new Weight(cumulative, one);
-    observed =
-        weighEvents(
-            design, baselineHazard, and(design.event(), lessOrEqual(uncapped, constant(cap))));
+    weightOne = precision.getWeightOne();
+    boundRatio = bounds.information() / Matrices.square(bounds.score());
   }
 
-  /** Returns the weight 1, in the period of exit, for the units with {@code event}. */
-  static Weight weighEvents(
-      ModelFit.Design design, BaselineHazard baselineHazard, Expression event) {
-    var cumulative = new ArrayList<Expression>();
-    for (int edge : Iterables.skip(baselineHazard.periodStarts(), 1)) {
-      cumulative.add(and(event, less(design.interval(), constant(edge))));
-    }
-    cumulative.add(event);
-    return new Weight(cumulative, 1);
+  Values buildLogisticValues(double intercept) {
+    Expression predictor = buildPredictor(intercept);
+    Expression segment =
+        divide(fixedPoint.clampPredictor(predictor), fixedPoint.predictorOne() / 4);
+    Expression logResidual =
+        tabulateFunction(
+            segment, x -> computeLogIndex(computeLogistic((Math.abs(x + 0.5) + 0.5) / 4)));
+    Expression logVariance =
+        tabulateFunction(
+            segment,
+            x -> {
+              double probability = computeLogistic((Math.abs(x + 0.5) - 0.5) / 4);
+              return computeLogIndex(probability * (1 - probability) / boundRatio);
+            });
+    Expression weight = buildWeight(buildWeightIndex(logResidual, logVariance));
+    Expression probability = fixedPoint.applyLogistic(predictor);
+    Expression event = design.event();
+    Expression residual = select(event, subtract(constant(one), probability), probability);
+    Expression weighted =
+        min(applyWeight(weight, residual), tabulateCap(x -> computeScoreCap(x, one)));
+    Expression information =
+        min(
+            applyWeight(weight, fixedPoint.applyLogisticVariance(predictor, weightOne)),
+            buildInformationCap(FALSE));
+    Expression removed =
+        applyWeight(
+            subtract(constant(MALLOWS_ONE), weight), divideRounded(residual, one / MALLOWS_ONE));
+    return new Values(
+        FALSE,
+        select(event, weighted, FALSE),
+        1,
+        select(event, FALSE, weighted),
+        FALSE,
+        information,
+        select(event, removed, FALSE),
+        select(event, FALSE, removed),
+        TRUE,
+        FALSE);
   }
 
-  /** Returns the unit's weight in the Fisher information. */
-  Weight weighInformation() {
-    if (design.isLogistic()) {
-      double maxWeight = Math.min((double) cap / one, 0.25);
-      long range = precision.chooseWeightRange(maxWeight, MIN_LOGISTIC_WEIGHT_RANGE);
-      long denominator = (long) (range / maxWeight);
-      Expression variance = fixedPoint.applyLogisticVariance(predictor, denominator, range);
-      return new Weight(List.of(variance), denominator);
-    }
-    long maxExpected = expected.getTotal().getRange().max();
-    long range = precision.chooseWeightRange((double) maxExpected / one, MIN_HAZARD_WEIGHT_RANGE);
-    long divisor = LongMath.ceilingPowerOfTwo(1 + maxExpected / range);
-    return new Weight(
-        expected.cumulative().stream().map(x -> divideRounded(x, divisor)).toList(), one / divisor);
+  /** {@code rates} are those of {@link Baseline#computeRates}. */
+  Values buildHazardValues(Baseline baseline, double[] rates, double typicalHazard) {
+    double total = CumulativeHazard.sumHazard(baseline, rates);
+    Expression predictor = buildPredictor(StrictMath.log(total));
+    Expression fullHazard = fixedPoint.applyExponential(predictor);
+    long fractionOne =
+        Math.min(
+            16 * fixedPoint.predictorOne(),
+            Long.highestOneBit(Interval.MAX_MAGNITUDE / 4 / (1 + fullHazard.getRange().max())));
+    var cumulative =
+        new CumulativeHazard(design, baseline, rates, fractionOne, norms.cellOffsets());
+    Expression logHazard =
+        add(
+            divide(
+                fixedPoint.clampLogHazard(predictor), fixedPoint.predictorOne() / LOG_STEP_COUNT),
+            TRUE);
+    long logRatio = computeLogIndex(1 / boundRatio);
+    // The weight alone bounds a Cox model's typical follow-up. Few units reach a later stop.
+    Expression coveredHazard =
+        min(
+            logHazard,
+            constant(
+                computeLogIndex(design.isCox() ? typicalHazard : MAX_WEIGHTED_POISSON_HAZARD)));
+    Expression weightIndex =
+        buildWeightIndex(max(coveredHazard, FALSE), add(coveredHazard, constant(logRatio)));
+    Expression weight = buildWeight(weightIndex);
+    // The logarithm of the weighted hazard of a full follow-up, relative to its cap.
+    Expression excess =
+        subtract(
+            add(logHazard, buildWeightIndex(FALSE, constant(logRatio))), max(weightIndex, FALSE));
+    Exit exit = cumulative.buildExit(design.time());
+    Exit stop = cumulative.buildStop(excess);
+    Expression isFollowed = lessOrEqual(exit.time(), stop.time());
+    // A unit whose hazard exceeds the fixed point's range has no weight.
+    Expression usedWeight =
+        select(
+            less(logHazard, constant(FixedPoint.MAX_LOG_HAZARD * LOG_STEP_COUNT)), weight, FALSE);
+    Expression risk = applyWeight(usedWeight, fullHazard);
+    long divisor = one / weightOne;
+    Expression cap = tabulateCap(x -> computeScoreCap(x, one));
+    Function<Function<Exit, Expression>, Expression> buildMass =
+        getFraction ->
+            divideRounded(
+                multiply(
+                    risk, select(isFollowed, getFraction.apply(exit), getFraction.apply(stop))),
+                fractionOne);
+    Expression loss = min(buildMass.apply(Exit::fraction), cap);
+    Expression gain =
+        select(
+            and(design.event(), isFollowed),
+            min(usedWeight, tabulateCap(x -> computeScoreCap(x, MALLOWS_ONE))),
+            FALSE);
+    Expression coarseLoss = divideRounded(loss, one / MALLOWS_ONE);
+    Expression unweightedLoss =
+        divideRounded(multiply(fullHazard, exit.fraction()), fractionOne * (one / MALLOWS_ONE));
+    Expression residual = subtract(gain, coarseLoss);
+    Expression square =
+        divideRounded(multiply(residual, residual), MALLOWS_ONE * MALLOWS_ONE / SQUARE_ONE);
+    Expression cell = select(isFollowed, exit.cell(), stop.cell());
+    Expression removedLoss = subtract(unweightedLoss, coarseLoss);
+    return new Values(
+        cell,
+        gain,
+        one / MALLOWS_ONE,
+        loss,
+        min(buildMass.apply(Exit::earlierFraction), cap),
+        min(divideRounded(buildMass.apply(Exit::fraction), divisor), buildInformationCap(cell)),
+        select(design.event(), subtract(constant(MALLOWS_ONE), gain), FALSE),
+        clamp(removedLoss, new Interval(0, MALLOWS_ONE)),
+        lessOrEqual(removedLoss, constant(MALLOWS_ONE)),
+        min(max(square, FALSE), tabulateCap(x -> (long) (SQUARE_ONE * computeFactor(2 * x)))));
   }
 
-  /** Returns the sum of observed minus expected events, times the column's contrast. */
-  BoundedSum sumScore(Column column) {
-    BoundedSum gain = observed.sumContrasts(column, Column.INTERCEPT);
-    BoundedSum loss = expected.sumContrasts(column, Column.INTERCEPT);
-    var coefficients = new LinkedHashMap<ProductSum, Long>();
-    gain.coefficients().forEach((total, value) -> coefficients.put(total, one * value));
-    loss.coefficients().forEach((total, value) -> coefficients.merge(total, -value, Long::sum));
-    // The two parts have the same sign, unless the contrast changes during follow-up.
-    long bound =
-        column.interval() > 0
-            ? one * gain.bound() + loss.bound()
-            : Math.max(one * gain.bound(), loss.bound());
-    return new BoundedSum(coefficients, bound, loss.denominator());
+  /** Returns the logarithmic index of the larger of a unit's two norms, relative to its bound. */
+  private Expression buildWeightIndex(Expression logResidual, Expression logInformation) {
+    return max(
+        add(norms.score(), logResidual),
+        add(multiply(norms.information(), constant(2)), logInformation));
   }
 
-  BoundedSum sumExpectedEvents(Column column) {
-    return expected.sumContrasts(column, Column.INTERCEPT);
+  private static Expression buildWeight(Expression weightIndex) {
+    return tabulateFunction(weightIndex, x -> (long) (MALLOWS_ONE * computeFactor(Math.max(0, x))));
   }
 
-  BoundedSum countCappedUnits() {
-    return sumValue(less(constant(cap), uncapped), 1);
+  private static Expression applyWeight(Expression weight, Expression value) {
+    return divideRounded(multiply(weight, value), MALLOWS_ONE);
   }
 
-  /** Returns the expected events after the cap, counting at most the cap for each unit. */
-  BoundedSum sumCensoredHazard() {
-    Expression excess = clamp(subtract(uncapped, constant(cap)), new Interval(0, cap));
-    long divisor = Long.highestOneBit(Math.max(1, cap / COARSE_ONE));
-    return sumValue(divideRounded(excess, divisor), one / divisor);
+  private Expression tabulateCap(LongUnaryOperator computeCap) {
+    return tabulateFunction(
+        norms.score(), x -> x == NormBound.UNBOUNDED_INDEX ? 0 : computeCap.applyAsLong(x));
   }
 
-  BoundedSum sumSquaredResiduals() {
-    Expression mean = divideRounded(expected.getTotal(), one / COARSE_ONE);
-    var coefficients = new LinkedHashMap<ProductSum, Long>();
-    coefficients.put(new ProductSum(observed.getTotal(), TRUE), COARSE_ONE * COARSE_ONE);
-    coefficients.merge(new ProductSum(observed.getTotal(), mean), -2 * COARSE_ONE, Long::sum);
-    coefficients.merge(new ProductSum(mean, mean), 1L, Long::sum);
-    long maxResidual = Math.max(COARSE_ONE, mean.getRange().max());
-    return new BoundedSum(
-        coefficients, maxResidual * maxResidual, (double) COARSE_ONE * COARSE_ONE);
+  private static long computeScoreCap(long index, long denominator) {
+    return (long) (denominator * computeFactor(index));
   }
 
-  private static BoundedSum sumValue(Expression value, long denominator) {
-    return new BoundedSum(
-        Map.of(new ProductSum(value, TRUE), 1L), value.getRange().max(), (double) denominator);
+  /** No unit has more than e^4 expected events, which limits the width of the cap. */
+  private Expression buildInformationCap(Expression cell) {
+    long unbounded = 2 * NormBound.UNBOUNDED_INDEX;
+    Expression index =
+        add(
+            multiply(norms.information(), constant(2)),
+            tabulateFunction(cell, x -> Math.max(0, norms.cellOffsets().get((int) x))));
+    return tabulateFunction(
+        index,
+        x -> x >= unbounded ? 0 : (long) (weightOne * Math.min(64, boundRatio * computeFactor(x))));
   }
 
-  private Expression buildPredictor(List<Column> columns, double intercept, double[] slopes) {
-    var addends = new ArrayDeque<Expression>();
-    for (int index = 0; index < columns.size() && columns.get(index).interval() == 0; index++) {
+  private static double computeFactor(long index) {
+    return StrictMath.exp((double) -index / LOG_STEP_COUNT);
+  }
+
+  private Expression buildPredictor(double intercept) {
+    var addends = new ArrayList<Expression>();
+    for (int index = 0; index < columns.size(); index++) {
       Column column = columns.get(index);
       double slope = slopes[index] * fixedPoint.predictorOne() / column.range();
       addends.add(
@@ -191,39 +272,6 @@ final class UnitModel {
                   NUMBER_PRECISION)
               : select(column.steps(), constant(Math.round(slope)), FALSE));
     }
-    while (addends.size() > 1) {
-      addends.add(add(addends.remove(), addends.remove()));
-    }
-    return add(addends.remove(), constant(Math.round(intercept * fixedPoint.predictorOne())));
-  }
-
-  /** Returns the integer that represents the whole baseline hazard; its products fit in 60 bits. */
-  private long chooseFractionOne(Expression fullHazard) {
-    long maxWidth = LongMath.ceilingPowerOfTwo(Collections.max(design.widths()));
-    long maxFactor =
-        Math.max(
-            fullHazard.getRange().max(), maxWidth * maxWidth / Collections.min(design.widths()));
-    return Math.min(
-        16 * fixedPoint.predictorOne(), Long.highestOneBit(Interval.MAX_MAGNITUDE / 2 / maxFactor));
-  }
-
-  /** Returns the part of the whole baseline hazard that has accrued when follow-up ends. */
-  private Expression buildElapsedFraction(double[] baseline, long fractionOne) {
-    double scale = fractionOne / baseline[baseline.length - 1];
-    long slopeOne = LongMath.ceilingPowerOfTwo(Collections.max(design.widths()));
-    Expression start =
-        tabulateFunction(design.interval(), x -> Math.round(scale * baseline[(int) x]));
-    Expression slope =
-        tabulateFunction(
-            design.interval(),
-            x ->
-                Math.round(
-                    slopeOne
-                        * scale
-                        * (baseline[(int) x + 1] - baseline[(int) x])
-                        / design.widths().get((int) x)));
-    return min(
-        add(start, divideRounded(multiply(slope, design.offset()), slopeOne)),
-        constant(fractionOne - 1));
+    return add(addAll(addends), constant(Math.round(intercept * fixedPoint.predictorOne())));
   }
 }

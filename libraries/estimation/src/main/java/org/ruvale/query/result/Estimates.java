@@ -18,15 +18,6 @@ final class Estimates {
   /** The 97.5% quantile of the Laplace distribution in standard deviations: ln(20) / sqrt(2). */
   private static final double LAPLACE_QUANTILE = 2.1183;
 
-  static final String UNSTABLE_FIT =
-      "the cohort is too small for this epsilon, or the covariates are collinear: the noise hides"
-          + " the variation of a covariate";
-
-  static final String HIDDEN_NUMBER =
-      UNSTABLE_FIT
-          + "; no coefficient is shown unless the fit can adjust for each number, so narrow a"
-          + " number's min and max to its usual values, or give it bins";
-
   static final String COARSE_BINS =
       "the bins are too wide for the follow-up: many events are in a bin in which few persons are"
           + " followed for long; use an earlier last edge, or narrower bins";

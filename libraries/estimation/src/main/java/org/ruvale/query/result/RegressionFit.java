@@ -11,11 +11,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.hipparchus.linear.DiagonalMatrix;
 import org.hipparchus.linear.RealMatrix;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.query.disclosure.Released;
-import org.ruvale.query.measure.FollowUp;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.RegressionTerm;
 import tools.jackson.databind.JsonNode;
@@ -51,47 +48,6 @@ record RegressionFit(double[] coefficients, RealMatrix covariance, int[] shownIn
       case POISSON -> "rate_ratios";
       case COX -> "hazard_ratios";
     };
-  }
-
-  /** Writes a model that the aggregators have fitted. */
-  static void writeNewtonFit(Measure.NewtonRegression measure, Released released, ObjectNode cell) {
-    FollowUp followUp = measure.model() == Measure.Model.COX ? measure.followUp() : null;
-    int rowCount = 2 + (followUp == null ? 0 : 2 * followUp.widths().size());
-    cell.put("count", released.sumValues(0, rowCount)).set("terms", formatTerms(measure));
-    if (followUp != null && hasUnresolvedInterval(followUp, released)) {
-      writeNoFit(cell, getRatioField(measure.model()), Estimates.COARSE_BINS);
-      return;
-    }
-    int size = released.fit().length / 2;
-    var fit = new RegressionFit(new double[size], new DiagonalMatrix(size), new int[size]);
-    for (int index = 0; index < size; index++) {
-      double error = released.fit()[2 * index + 1];
-      fit.coefficients[index] = released.fit()[2 * index];
-      fit.covariance.setEntry(index, index, error * error);
-      fit.shownIndexes[index] = Double.isNaN(error) ? -1 : index;
-    }
-    fit.writeFit(cell, getRatioField(measure.model()), _ -> Estimates.UNSTABLE_FIT);
-    cell.putNull("covariance");
-    if (cell.get("coefficients").isNull()
-        && measure.covariates().stream().anyMatch(RegressionTerm::isNumber)) {
-      cell.put("warning", Estimates.HIDDEN_NUMBER);
-    }
-  }
-
-  /**
-   * Returns whether an interval of several time steps has most of the events, and most of its risk
-   * set leaves. The order of the exits then decides the fit, and the life table does not show it.
-   */
-  private static boolean hasUnresolvedInterval(FollowUp followUp, Released released) {
-    List<Long> widths = followUp.widths();
-    long[] counts = released.values();
-    long eventCount = IntStream.range(0, widths.size()).mapToLong(i -> counts[2 * i + 1]).sum();
-    return IntStream.range(0, widths.size())
-        .anyMatch(i ->
-            widths.get(i) > FollowUp.COX_STEP_DIVISOR
-                && 3 * counts[2 * i + 1] > 2 * eventCount
-                && released.sumValues(2 * i, 2 * i + 2)
-                    > released.sumValues(2 * i + 2, 2 * widths.size() + 2));
   }
 
   /** {@code ratioField} names the exponentials of the coefficients, if the model has them. */

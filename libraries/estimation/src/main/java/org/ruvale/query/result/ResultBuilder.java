@@ -168,7 +168,7 @@ public final class ResultBuilder {
     }
     for (ModelFit fit : query.mechanism().fits()) {
       ObjectNode entry = noise.addObject().put("statistic", "score of a Newton fit");
-      entry.set("epsilon", formatNumber(fit.epsilon()));
+      entry.put("distribution", "gaussian").set("rho", formatNumber(fit.rho()));
       entry.set("standard_deviation", formatNumber(PlanFits.estimateScoreDeviation(fit)));
     }
     writeSeparation(query, noise);
@@ -180,6 +180,11 @@ public final class ResultBuilder {
 
   private static OptionalLong findLikelyLevelCount(CompiledQuery query, int index) {
     Mechanism mechanism = query.mechanism();
+    for (ModelFit fit : mechanism.fits()) {
+      if (fit.releaseIndex() == mechanism.getReleaseIndex(index)) {
+        return OptionalLong.of(PlanFits.getLikelyLevelCount(fit));
+      }
+    }
     Release release = mechanism.releases().get(mechanism.getReleaseIndex(index));
     return LikelyLevels.findLikelyCount(
         query.study().entries().get(index).measure(),
@@ -307,7 +312,7 @@ public final class ResultBuilder {
           (released, cell) -> new SurvivalEstimator(survival, released).writeCell(cell);
       case Measure.LinearRegression regression -> new LinearEstimator(regression)::writeCell;
       case Measure.NewtonRegression regression ->
-          (released, cell) -> RegressionFit.writeNewtonFit(regression, released, cell);
+          (released, cell) -> NewtonEstimator.writeFit(regression, released, cell);
       case Measure.PatternRegression regression ->
           (released, cell) -> new PatternEstimator(regression, released).writeCell(cell);
     };

@@ -2,7 +2,6 @@ package org.ruvale.query.simulation;
 
 import java.nio.LongBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.UnaryOperator;
@@ -22,9 +21,6 @@ import org.ruvale.query.plan.Release;
  * interrupt ends a release with a {@link CancellationException}.
  */
 public final class PlaintextRelease {
-  /** A pass keeps the value of each expression for this many units. */
-  private static final int UNITS_PER_BLOCK = 1024;
-
   private PlaintextRelease() {}
 
   /**
@@ -79,33 +75,19 @@ public final class PlaintextRelease {
 
     @Override
     public long[] evaluateOnUnits(FitPass pass) {
-      long[] sums = new long[pass.tabulation().getTotalCount()];
-      for (int from = 0; from < units.rows().size(); from += UNITS_PER_BLOCK) {
-        checkNotInterrupted();
-        int to = Math.min(units.rows().size(), from + UNITS_PER_BLOCK);
-        long[] addends =
-            new WeightedRows(
-                    units.rows().subList(from, to),
-                    Arrays.copyOfRange(units.frequencies(), from, to))
-                .computeTotals(pass);
-        Arrays.setAll(sums, index -> sums[index] + addends[index]);
-      }
-      return addCubeNoise(pass, sums);
+      return addNoise(pass, units.computeTotals(pass));
     }
 
     @Override
     public long[] evaluateOnTotals(FitPass pass, UnaryOperator<long[]> computeTotals) {
-      return addCubeNoise(pass, computeTotals.apply(totals));
+      return addNoise(pass, computeTotals.apply(totals));
     }
 
-    private long[] addCubeNoise(FitPass pass, long[] passTotals) {
+    private long[] addNoise(FitPass pass, long[] passTotals) {
       long[] statistics = pass.computeStatistics(passTotals);
-      int position = 0;
-      for (FitPass.StatisticVector vector : pass.vectors()) {
-        for (long sample :
-            sampleCubeNoise(vector.statistics().size(), vector.noiseScale(), random)) {
-          statistics[position++] += sample;
-        }
+      double[] sigmas = pass.listSigmas();
+      for (int index = 0; index < sigmas.length; index++) {
+        statistics[index] += sampleNoise(Noise.gaussian(sigmas[index]), random);
       }
       return statistics;
     }

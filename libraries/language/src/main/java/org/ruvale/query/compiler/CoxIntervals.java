@@ -18,9 +18,6 @@ record CoxIntervals(
   /** Each interval adds noise to each pattern's sums. */
   static final CoxIntervals FOR_TABLE = new CoxIntervals(3.1, 1.0 / 12, 92, 0.41);
 
-  /** Each interval adds only two counts to a life table. */
-  static final CoxIntervals FOR_NEWTON_STEPS = new CoxIntervals(2.1, 1.0 / 48, 31, 0.2);
-
   /** Returns the edges, in steps of the time, which include those of {@code bins}. */
   List<Long> splitBins(Bins bins, double daysPerStep) {
     long origin = bins.listScaledEdges().getFirst();

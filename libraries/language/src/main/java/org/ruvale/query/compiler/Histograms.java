@@ -85,10 +85,15 @@ final class Histograms {
    * steps: a unit is at risk for half of the step of its event, as in Efron's method for ties, and
    * for all of the step in which it is censored. An event at the last edge is in the step before
    * it.
+   *
+   * @param splitsBins false for one interval, which a Newton fit divides by its noisy exits
    */
-  static FollowUp createFollowUp(Bins bins, Expression event, CoxIntervals intervals) {
+  static FollowUp createFollowUp(Bins bins, Expression event, boolean splitsBins) {
     double daysPerStep = BigDecimal.ONE.movePointLeft(bins.value().scale()).doubleValue();
-    List<Long> edges = intervals.splitBins(bins, daysPerStep);
+    List<Long> edges =
+        splitsBins
+            ? CoxIntervals.FOR_TABLE.splitBins(bins, daysPerStep)
+            : List.of(bins.listScaledEdges().getFirst(), bins.listScaledEdges().getLast());
     List<Long> starts = edges.subList(0, edges.size() - 1);
     List<Long> laterStarts = starts.subList(1, starts.size());
     List<Long> widths =

@@ -241,11 +241,9 @@ final class MeasureReader {
         MAX_BASELINE_INTERVALS);
     Expression observed = bins.closeOnRight().mapBin(bin -> bin < bins.getCount() ? 1 : 0);
     Expression event = and(readEvent(node), observed);
-    Measure model =
-        readModel(
-            node, Model.COX, event, Histograms.createFollowUp(bins, event, CoxIntervals.FOR_TABLE));
+    Measure model = readModel(node, Model.COX, event, Histograms.createFollowUp(bins, event, true));
     return model instanceof Measure.NewtonRegression newton
-        ? newton.withFollowUp(Histograms.createFollowUp(bins, event, CoxIntervals.FOR_NEWTON_STEPS))
+        ? newton.withFollowUp(Histograms.createFollowUp(bins, event, false))
         : model;
   }
 

@@ -4,9 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static org.ruvale.mpc.noise.GaussianTable.MAX_VARIANCE;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
@@ -54,8 +57,10 @@ public final class DiscreteGaussian {
    */
   public static long[][] sample(Party party, PairKeys noiseKeys, double[] sigmas, int cellCount) {
     List<Lane> lanes = new ArrayList<>();
+    Map<Double, List<Addend>> addendsBySigma = new HashMap<>();
     for (int statistic = 0; statistic < sigmas.length; statistic++) {
-      for (Addend addend : listAddends(sigmas[statistic])) {
+      for (Addend addend :
+          addendsBySigma.computeIfAbsent(sigmas[statistic], DiscreteGaussian::listAddends)) {
         GaussianTable table = GaussianTable.getTable(addend.variance);
         for (int cell = 0; cell < cellCount; cell++) {
           lanes.add(new Lane(statistic, cell, addend.factor, table));
@@ -74,6 +79,11 @@ public final class DiscreteGaussian {
       }
     }
     return samples;
+  }
+
+  /** Like {@link #sample}, with one sample for each of {@code sigmas}. */
+  public static long[] sampleEach(Party party, PairKeys noiseKeys, double[] sigmas) {
+    return Longs.concat(sample(party, noiseKeys, sigmas, 1));
   }
 
   /** Returns addends whose variances add up to exactly {@code sigma^2}, the widest first. */

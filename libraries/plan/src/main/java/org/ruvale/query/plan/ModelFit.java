@@ -17,14 +17,14 @@ import org.ruvale.query.plan.Tabulation.Factor;
 
 /**
  * A logistic, Poisson or Cox model that the aggregators fit in each group, by Newton steps on noisy
- * sums. Its output is each shown coefficient and its standard error, as the bits of doubles; they
- * are NaN if withheld.
+ * sums. For each coefficient, its output has the estimate and then its row of the covariance up to
+ * the diagonal, as the bits of doubles. They are NaN if withheld, except that the variance then
+ * gives the cause. The entries outside the diagonal are also NaN if a pair of levels is rare.
  *
- * @param releaseIndex the release that must pass first; its statistics are the non-events, the
- *     events and, in a Poisson model, the time steps. A Cox model has the two counts for each
- *     interval, and for the units that are followed to the end. An exact flag for each of {@link
+ * @param releaseIndex the release that must pass first; its statistics start with the non-events,
+ *     the events and, in a Poisson model, the time steps. An exact flag for each of {@link
  *     Design#listLevels} follows it. Those flags have no noise, so they are cleared in the output.
- * @param epsilon for all steps together, without that release
+ * @param rho for all passes together, without that release
  * @param levelDelta the probability with which the flag of a level of at most {@code minCellSize}
  *     persons may be opened
  * @param unitLimit the most units of one person
@@ -35,13 +35,19 @@ import org.ruvale.query.plan.Tabulation.Factor;
 public record ModelFit(
     Design design,
     int releaseIndex,
-    double epsilon,
+    double rho,
     double levelDelta,
     int unitLimit,
     int minCellSize,
     int tableIndex) {
-  /** The most by which one unit changes any statistic of a Newton step. */
-  public static final long UNIT_SENSITIVITY = 1L << 34;
+  /** The variance of a coefficient whose level or reference level has too few persons or events. */
+  public static final double RARE_LEVEL_VARIANCE = -1;
+
+  /** The variance of a coefficient that collinearity or the noise hides. */
+  public static final double UNRESOLVED_VARIANCE = -2;
+
+  /** The variance of each coefficient, if rounding hides the variation of a number. */
+  public static final double COARSE_NUMBER_VARIANCE = -3;
 
   /** The largest {@link Term#range} of a number. */
   public static final long MAX_NUMBER_RANGE = 1_023;
@@ -66,21 +72,20 @@ public record ModelFit(
   /**
    * The model's inputs for the units with {@code included}.
    *
-   * @param offset the time steps from the start of {@code interval} to the end of follow-up
-   * @param widths the time steps of each interval of constant hazard; none in a logistic model
+   * @param time the time steps of follow-up, at most {@code horizon}
+   * @param horizon 0 in a logistic model
    * @param showsIntercept false for a Cox model
    */
   public record Design(
       Expression included,
       List<Term> terms,
       Expression event,
-      Expression interval,
-      Expression offset,
-      List<Long> widths,
+      Expression time,
+      long horizon,
       double yearsPerStep,
       boolean showsIntercept) {
     public boolean isLogistic() {
-      return widths.isEmpty();
+      return horizon == 0;
     }
 
     public boolean isCox() {
@@ -136,9 +141,8 @@ public record ModelFit(
           included.equals(TRUE) ? TRUE : inputs.getLast(),
           List.copyOf(boundTerms),
           inputs.get(terms.size()),
-          interval,
-          offset,
-          widths,
+          time,
+          horizon,
           yearsPerStep,
           showsIntercept);
     }
@@ -156,7 +160,8 @@ public record ModelFit(
   }
 
   public int getOutputLength() {
-    return 2 * (design.getCovariateCount() + (design.showsIntercept ? 1 : 0));
+    int count = design.getCovariateCount() + (design.showsIntercept ? 1 : 0);
+    return count * (count + 3) / 2;
   }
 
   ModelFit mapExpressions(UnaryOperator<Expression> mapping) {
@@ -168,12 +173,10 @@ public record ModelFit(
             mapping.apply(design.included),
             design.terms.stream().map(x -> x.withSteps(mapping.apply(x.steps))).toList(),
             mapping.apply(design.event),
-            mapping.apply(design.interval),
-            mapping.apply(design.offset),
-            design.widths,
+            mapping.apply(design.time),
+            design.horizon,
             design.yearsPerStep,
             design.showsIntercept);
-    return new ModelFit(
-        mapped, releaseIndex, epsilon, levelDelta, unitLimit, minCellSize, tableIndex);
+    return new ModelFit(mapped, releaseIndex, rho, levelDelta, unitLimit, minCellSize, tableIndex);
   }
 }

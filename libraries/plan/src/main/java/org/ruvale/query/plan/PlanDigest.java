@@ -131,12 +131,12 @@ public final class PlanDigest {
 
   private void putFit(ModelFit fit) {
     putDesign(fit.design());
-    putDoubles(fit.epsilon(), fit.levelDelta());
+    putDoubles(fit.rho(), fit.levelDelta());
     putIntegers(fit.releaseIndex(), fit.unitLimit(), fit.minCellSize(), fit.tableIndex());
   }
 
   private void putDesign(ModelFit.Design design) {
-    putExpressions(design.included(), design.event(), design.interval(), design.offset());
+    putExpressions(design.included(), design.event(), design.time());
     putList(
         design.terms(),
         term -> {
@@ -145,7 +145,7 @@ public final class PlanDigest {
           putBoolean(term.isNumber());
           putDoubles(term.origin(), term.stepSize());
         });
-    putIntegerList(design.widths());
+    putIntegers(design.horizon());
     putDoubles(design.yearsPerStep());
     putBoolean(design.showsIntercept());
   }
@@ -181,11 +181,18 @@ public final class PlanDigest {
   private void putFitPass(FitPass pass) {
     putIntegerList(pass.position());
     putTabulation(pass.tabulation());
+    putList(pass.whitening(), this::putIntegerList);
     putList(
         pass.vectors(),
         vector -> {
-          putList(vector.statistics(), this::putTerms);
-          putDoubles(vector.noiseScale());
+          putIntegers(
+              switch (vector.shape()) {
+                case PLAIN -> 0;
+                case VECTOR -> 1;
+                case MATRIX -> 2;
+              });
+          putList(vector.sums(), this::putTerms);
+          putDoubles(vector.sensitivity(), vector.sigma());
         });
   }
 

@@ -12,7 +12,7 @@ public final class QueryLimits {
   public static final int MAX_GROUPS = 4_096;
   public static final int MAX_BINS = 4_096;
   public static final int MAX_PROBABILITIES = 100;
-  public static final int MAX_COEFFICIENTS = 32;
+  public static final int MAX_COEFFICIENTS = 64;
   public static final int MAX_BASELINE_INTERVALS = 32;
   public static final int MAX_MEASURES = 256;
   public static final int MAX_ATTRITION_STEPS = 32;

@@ -49,8 +49,8 @@ class PlanDigestTest {
                 PlanDigest.hashPlan(TEXT, createSample(Plan.class)).toString(),
                 PlanDigest.hashFitPass(createSample(FitPass.class)).toString()))
         .containsExactly(
-            "67fdc80b161e6e661a62c362369cd37639f699224dd89881ee2ea92531adda76",
-            "6f531da61a9e438dadd3295e54c485167203195b53bb530c0d6e54043bcc84ae");
+            "46fd4cc539eb2c4e547c5f6977811455053ba1f7c1a81b647d56cbd12d87d00d",
+            "7893bccdfad8a1241815cffce5caba70a0c76ca12a77d60d8831868d170c8295");
   }
 
   /** The digest of an expression also orders the operands in the text of a stored column. */
