@@ -251,6 +251,20 @@ class CoverageTest {
         .allMatch(outcome -> outcome.meanWidth <= (model.equals("logistic") ? 1.5 : 2));
   }
 
+  @ExpectedToFail(
+      value = "The intervals allow for the residuals that weights remove from a misspecified model",
+      withExceptions = AssertionError.class)
+  @Test
+  void hazardModelOfTenCovariatesHasAtMostOneAndAHalfTimesTheWidthOfR() {
+    for (String model : List.of("Poisson", "Cox")) {
+      String measure = model + " regression, 10 covariates";
+      CompiledQuery query = compileMeasure(measure, 1);
+
+      assertThat(simulateCohorts(measure, query, new TestPopulation(query.plan()), 50_000, 20))
+          .allMatch(outcome -> outcome.meanWidth <= 1.5);
+    }
+  }
+
   /** Almost nobody is followed to day 1,095, so the last estimate must cover or have a reason. */
   @ParameterizedTest
   @ValueSource(ints = {5_000, 50_000, 1_000_000})

@@ -102,7 +102,9 @@ class DisclosureControlTest {
           }
           maxLoss = Math.max(maxLoss, loss + convertRho(rho, getUsableDelta(compiled) / 2));
         }
-        assertThat(maxLoss).as(query).isBetween(0.79 * epsilon, epsilon);
+        // A fit's person counts have a fifth of epsilon, which random persons hardly use.
+        double minShare = plan.tabulation().fits().isEmpty() ? 0.8 : 0.79;
+        assertThat(maxLoss).as(query).isBetween(minShare * epsilon, epsilon);
       }
     }
   }

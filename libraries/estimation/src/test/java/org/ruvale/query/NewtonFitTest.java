@@ -59,21 +59,20 @@ class NewtonFitTest {
     Plan plan = compileMeasure(measure, epsilon).plan();
     var population = new TestPopulation(plan);
     // The cohort's size selects the bounds and the precision.
-    double maxShare = 0;
     for (long weight : List.of(1L, 5L, 9_000L)) {
       var random = new SplittableRandom(1);
       List<FitPass> passes = recordFit(plan, population, _ -> weight, random).passes;
-      maxShare = Math.max(maxShare, checkPrivacyLoss(plan, passes, random));
-    }
-    if (epsilon <= 5) {
-      // With less noise, the bounds are far above any unit.
-      assertThat(maxShare).isGreaterThan(0.5);
+      double share = checkPrivacyLoss(plan, passes, random);
+      // With far more units or epsilon, the bounds exceed the norm of any unit on purpose.
+      if (epsilon * weight <= 25) {
+        assertThat(share).as("at the weight %d", weight).isGreaterThan(0.36);
+      }
     }
   }
 
   /** Returns the share of the fit's rho that the worst of some extreme units reaches. */
   private static double checkPrivacyLoss(Plan plan, List<FitPass> passes, RandomGenerator random) {
-    List<long[]> rows = Stream.generate(() -> createExtremeRow(plan, random)).limit(100).toList();
+    List<long[]> rows = Stream.generate(() -> createExtremeRow(plan, random)).limit(150).toList();
 
     double loss = 0;
     double plannedLoss = 0;

@@ -149,6 +149,25 @@ class SmallCountTest {
     assertThat(releaseResult(query, 40).at("/cells/0" + pointer)).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 'WHEN age > 70 THEN 2', /covariance", "2, '', /standard_errors"})
+  void newtonFitDoesNotGiveThePersonsWithOneValueOfANumber(int max, String branch, String pointer) {
+    String query =
+        VARIABLES
+            + """
+            measure:
+              type: logistic_regression
+              outcome: male
+              covariates: {x: {value: 'CASE WHEN rare THEN %d %s WHEN age > 40 THEN 1 ELSE 0 END', min: 0, max: %1$d}}
+            """
+                .formatted(max, branch);
+
+    assertThat(releaseResult(query, 4).at("/cells/0" + pointer).isNull()).isTrue();
+    assertThat(releaseResult(query, 80).at("/cells/0/standard_errors"))
+        .hasSize(2)
+        .allMatch(JsonNode::isNumber);
+  }
+
   @Test
   void regressionCountIncludesTheLevelThatItsFitOmits() {
     String measure =

@@ -71,7 +71,7 @@ final class ColumnInformation {
             * pass.informationDeviation()
             * factor.preMultiply(level).getNorm()
             * factor.preMultiply(other).getNorm();
-    double minimum = (double) fit.minCellSize() * fit.unitLimit();
+    double minimum = getMinimum();
     return multiplyColumns(level, other) >= minimum + MIN_SIGNAL_TO_NOISE * deviation
         || pass.scoreDeviation() * factor.preMultiply(level).getNorm() >= minimum;
   }
@@ -90,7 +90,7 @@ final class ColumnInformation {
                     model.columns().get(index).termIndex(),
                     term -> new ArrayList<>(List.of(factor.preMultiply(createReference(term)))))
                 .add(factor.preMultiply(createUnitVector(knotCount + index))));
-    double minimum = (double) fit.minCellSize() * fit.unitLimit();
+    double minimum = getMinimum();
     var earlierLevels = new ArrayList<RealVector>();
     for (List<RealVector> levels : levelsByTerm.values()) {
       for (RealVector level : levels) {
@@ -106,6 +106,53 @@ final class ColumnInformation {
       earlierLevels.addAll(levels);
     }
     return false;
+  }
+
+  /**
+   * Returns whether the column is a number of three values, one of which is rare. The count and two
+   * standard errors would give each value's units.
+   */
+  boolean hasRareValue(int index) {
+    Column column = model.columns().get(index);
+    if (column.range() != 2) {
+      return false;
+    }
+    RealVector one = createReference(-1);
+    RealVector x = createUnitVector(knotCount + index);
+    RealVector contrast = x.mapMultiply(2).subtract(one);
+    // Each product is 1 at one of the values 0, 1/2 and 1, and 0 at the others.
+    return isRareSum(x.subtract(one), contrast)
+        || isRareSum(x.mapMultiply(4), one.subtract(x))
+        || isRareSum(x, contrast);
+  }
+
+  /**
+   * Returns whether the count and the covariance can give the units with each of a number's four
+   * values. The moments do not show whether one is rare, so only their noise protects it.
+   */
+  boolean revealsFourValues(int index) {
+    RealVector x = createUnitVector(knotCount + index);
+    // This product is 1 at the two inner values, and 0 at the bounds.
+    RealVector scaled = x.mapMultiply(4.5);
+    return model.columns().get(index).range() == 3
+        && computeNoise(scaled, createReference(-1).subtract(x)) < getMinimum();
+  }
+
+  private boolean isRareSum(RealVector left, RealVector right) {
+    double deviation = computeNoise(left, right);
+    return deviation < getMinimum()
+        && multiplyColumns(left, right) < getMinimum() + MIN_SIGNAL_TO_NOISE * deviation;
+  }
+
+  /** Returns a lower bound of the noise's standard deviation in {@link #multiplyColumns}. */
+  private double computeNoise(RealVector left, RealVector right) {
+    return pass.informationDeviation()
+        * factor.preMultiply(left).getNorm()
+        * factor.preMultiply(right).getNorm();
+  }
+
+  private double getMinimum() {
+    return (double) fit.minCellSize() * fit.unitLimit();
   }
 
   private boolean isIndicator(RealVector level) {

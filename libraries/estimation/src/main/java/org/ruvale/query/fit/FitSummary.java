@@ -128,6 +128,7 @@ final class FitSummary {
       boolean isLarge =
           hasReference
               && levels.get(index)
+              && !columnInformation.hasRareValue(index)
               && columnInformation.hasEnoughEvents(
                   columnInformation.createUnitVector(knotCount + index));
       hasIntercept &= term.isNumber() ? isLarge : hasReference;
@@ -157,7 +158,10 @@ final class FitSummary {
         failures.set(index, ModelFit.UNRESOLVED_VARIANCE);
       }
     }
-    return formatOutput(outputs, failures, !columnInformation.hasRarePair(shownColumns));
+    boolean showsCovariance =
+        !columnInformation.hasRarePair(shownColumns)
+            && shownColumns.stream().noneMatch(columnInformation::revealsFourValues);
+    return formatOutput(outputs, failures, showsCovariance);
   }
 
   /** Each of {@code failures} is 0, or the variance that stands for the cause of a null. */

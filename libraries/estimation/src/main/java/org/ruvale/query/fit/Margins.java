@@ -114,9 +114,14 @@ final class Margins {
     double threshold = computeThreshold(fit);
     var levels = new BitSet();
     for (int level = 0; level < sizes.length; level++) {
-      levels.set(level, sizes[level] >= threshold);
+      levels.set(level, getSize(level) >= threshold);
     }
     return levels;
+  }
+
+  /** Returns the noisy units of one of {@link ModelFit.Design#listLevels}. */
+  double getSize(int level) {
+    return sizes[level];
   }
 
   double getMean(int column) {

@@ -41,6 +41,9 @@ final class NewtonEstimator {
     int[] shown = IntStream.of(fit.shownIndexes()).filter(index -> index >= 0).toArray();
     if (shown.length > 1 && Double.isNaN(covariance.getEntry(shown[0], shown[1]))) {
       cell.putNull("covariance");
+      Estimates.appendNote(
+          cell,
+          "covariance is null: it could count the few persons with some pair of levels or value of a number; merge levels, or give the number bins");
     }
   }
 
@@ -54,7 +57,7 @@ final class NewtonEstimator {
           + " correlated covariates, or raise epsilon";
     }
     return isNumber
-        ? "the cohort is too small for this epsilon: too few persons are away from a bound; narrow a"
+        ? "the cohort is too small for this epsilon: too few persons are away from a bound, or have one of three values; narrow a"
             + " number's min and max to its usual values, or give it bins"
         : "the cohort is too small for this epsilon: a level or its reference level is too rare;"
             + " combine levels, or raise epsilon";
