@@ -13,10 +13,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.hipparchus.linear.ArrayRealVector;
+import org.hipparchus.linear.LUDecomposition;
+import org.hipparchus.linear.MatrixUtils;
+import org.hipparchus.linear.RealMatrix;
+import org.hipparchus.linear.RealVector;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.simulation.PlaintextRelease;
 import tools.jackson.databind.JsonNode;
 
@@ -126,6 +132,55 @@ class SmallCountTest {
         .allMatch(JsonNode::isNumber);
     assertThat(releaseResult(query, 5).at("/cells/0/covariance").isNull()).isTrue();
     assertThat(releaseResult(query, 50).at("/cells/0/covariance")).hasSize(3);
+  }
+
+  @ExpectedToFail(
+      value = "The count and the three standard errors are four equations in the four cells",
+      withExceptions = AssertionError.class)
+  @Test
+  void standardErrorsOfTwoBooleansDoNotGiveARarePair() {
+    String measure =
+        "measure: {type: logistic_regression, outcome: age >= 50, covariates: {male: male, x: rare OR (male AND age BETWEEN 30 AND 70)}}";
+    JsonNode cell = releaseResult(VARIABLES + measure, 5).at("/cells/0");
+
+    // Newton's method on the logarithms of the cells, with a numerical Jacobian.
+    RealVector logCounts = new ArrayRealVector(new double[] {6, 6, 3, 6});
+    for (int iteration = 0; iteration < 100; iteration++) {
+      RealVector errors = compareCells(cell, logCounts);
+      RealMatrix jacobian = MatrixUtils.createRealMatrix(4, 4);
+      for (int index = 0; index < 4; index++) {
+        RealVector moved = logCounts.copy();
+        moved.addToEntry(index, 1e-6);
+        jacobian.setColumnVector(index, compareCells(cell, moved).subtract(errors).mapDivide(1e-6));
+      }
+      RealVector step = new LUDecomposition(jacobian, 0).getSolver().solve(errors);
+      logCounts = logCounts.subtract(step.mapDivide(Math.max(1, 2 * step.getLInfNorm())));
+    }
+
+    assertThat(Math.exp(logCounts.getEntry(2))).isNotCloseTo(5, within(0.1));
+  }
+
+  /** Returns the log ratios of the count and the variances that these cells give to the shown. */
+  private static RealVector compareCells(JsonNode cell, RealVector logCounts) {
+    RealVector coefficients =
+        new ArrayRealVector(
+            cell.get("coefficients").valueStream().mapToDouble(JsonNode::doubleValue).toArray());
+    RealMatrix information = MatrixUtils.createRealMatrix(3, 3);
+    for (int index = 0; index < 4; index++) {
+      RealVector row = new ArrayRealVector(new double[] {1, index & 1, index >> 1});
+      double odds = Math.exp(row.dotProduct(coefficients));
+      double weight = Math.exp(logCounts.getEntry(index)) * odds / Math.pow(1 + odds, 2);
+      information = information.add(row.outerProduct(row).scalarMultiply(weight));
+    }
+    RealVector ratios =
+        new ArrayRealVector(
+            4, logCounts.map(Math::exp).getL1Norm() / cell.get("count").doubleValue());
+    for (int index = 0; index < 3; index++) {
+      double error = cell.get("standard_errors").get(index).doubleValue();
+      ratios.setEntry(
+          index, MatrixUtils.inverse(information).getEntry(index, index) / error / error);
+    }
+    return ratios.map(Math::log);
   }
 
   /**

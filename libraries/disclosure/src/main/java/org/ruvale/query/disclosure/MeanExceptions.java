@@ -13,7 +13,10 @@ import org.ruvale.query.measure.BoundedValue;
  * such a sum.
  */
 public final class MeanExceptions {
-  /** A small count passes with a probability under 1%. A margin of delta withholds usual means. */
+  /**
+   * A small count exceeds this margin with a probability under 1%. It also passes if its noisy sum
+   * is under 0.5, which shows no positive count. A margin of delta withholds usual means.
+   */
   private static final double MARGIN_DEVIATIONS = 3;
 
   /** A bound of the relative rounding error of the moments. */
