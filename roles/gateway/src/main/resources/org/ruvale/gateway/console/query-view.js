@@ -213,6 +213,14 @@ async function resumeQuery({ text, queryId }) {
   await showRun(text, () => awaitResult(path, {}, showProgress));
 }
 
+/** A model counts only if at most half of its coefficients are null. */
+function hasEstimate({ suppressed, coefficients = [] }) {
+  if (suppressed || coefficients === null) {
+    return false;
+  }
+  return 2 * coefficients.filter((value) => value === null).length <= coefficients.length;
+}
+
 /** If the generated population is too small for any estimate, it imitates the noise of a large one. */
 async function runOnDummyData() {
   const text = getQueryText();
@@ -223,7 +231,6 @@ async function runOnDummyData() {
   await showRun(text, async () => {
     const run = await runText(text);
     const { query, epsilon, cells, measures } = run.result;
-    const hasEstimate = (cell) => !cell.suppressed && cell.coefficients !== null;
     if ((cells ?? Object.values(measures).flat()).some(hasEstimate) || epsilon === undefined) {
       return run;
     }
