@@ -47,3 +47,19 @@ After these runs, the target of the queueing delay went from 4 to 6 ms, and the 
 - The receiver's reads cannot acknowledge bytes: a lane may compute for long before it reads, and would hold the window meanwhile.
   The kernel's count of unacknowledged bytes needs a native call on a descriptor that the JDK does not expose.
 - One multiplexed connection would order the bytes too, but only behind the kernel's buffer, and its links took 47% more CPU time.
+
+## On separate machines, and its removal
+
+The [second run on separate machines](separate-machines.md#the-second-run) sent the same queries with and without the window, once each. Waits are p50 and p99 in seconds.
+
+| phase | with the window | without it |
+|---|---|---|
+| 1 query/s, first minute | 5.4, 17.1 | 5.2, 17.1 |
+| one at a time | 1.86, 5.9 | 1.80, 6.2 |
+| 1 query/s | 2.88, 7.6 | 2.85, 7.0 |
+| 4 queries/s: answers a second | 1.86 | 1.90 |
+| 1 query/s, 30 other queries | 3.2, 8.9 | 2.8, 11.3 |
+| 1 query/s beside a sweep of 20 regressions | 9.2, 25.2 | 4.6, 15.3 |
+
+In the last two rows, the workers with the window had run for only a minute, and the others for five. The window gained in one p99 of 30 queries, and lost in the case that it was built for.
+**It is removed.** Commit 533530b6 has it. These machines' shaper may have a shorter queue than the emulated link, which was not measured; a link with a deep buffer is the reason to try it again.

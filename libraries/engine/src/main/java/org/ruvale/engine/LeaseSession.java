@@ -12,7 +12,6 @@ import org.ruvale.engine.CohortPlanner.Selected;
 import org.ruvale.engine.column.Column;
 import org.ruvale.engine.layout.Chunk;
 import org.ruvale.engine.layout.Slice;
-import org.ruvale.engine.schedule.QueryAge;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.node.Failpoints;
 import org.ruvale.wire.AggregatorEvent;
@@ -172,11 +171,6 @@ final class LeaseSession {
 
   private void buildDerivations(
       LeasedChunks leased, List<PlannedChunk> planned, LeaseAdmission admission) {
-    // No researcher waits for a build, so the links rank it like a sweep's query.
-    session
-        .links()
-        .setQueryStart(
-            QueryAge.create(leased.query().getAge().startMillis(), true, 0).startMillis());
     BatchRunner runner = session.createRunner(leased.query(), 1);
     var builder =
         new DerivationBuilder(

@@ -159,7 +159,6 @@ public final class QueryAttempt {
     }
     SessionLinks links = session.links();
     linksById.put(id, links);
-    var _ = query.thenAccept(loaded -> links.setQueryStart(loaded.getAge().startMillis()));
     links.addEndListener(_ -> linksById.remove(id));
     if (call.getEnd().isDone()) {
       abortSession(id);

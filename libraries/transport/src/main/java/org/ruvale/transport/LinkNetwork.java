@@ -211,9 +211,9 @@ public final class LinkNetwork implements AutoCloseable {
     if (links != null) {
       links.recordActivity();
       if (signal.getPing()) {
-        links.sendSignal(signal.toBuilder().clearPing().setArrivalNanos(ticker.read()).build());
+        links.sendSignal(signal.toBuilder().clearPing().build());
       } else if (signal.hasPingNanos()) {
-        links.recordAnswer(signal.getPingNanos(), signal.getArrivalNanos());
+        links.getRoundTrips().recordAnswer(signal.getPingNanos());
       }
     }
   }
@@ -236,8 +236,9 @@ public final class LinkNetwork implements AutoCloseable {
       peers.stream().map(linksByPeer::get).filter(Objects::nonNull).forEach(activeLinks::add);
     });
     activeLinks.removeIf(this::failIfTimedOut);
-    activeLinks.forEach(links -> links.sendPing(ticker.read()));
-    linksByPeer.values().forEach(links -> links.getWindow().expirePings());
+    activeLinks.forEach(links ->
+        links.sendSignal(
+            AggregatorSignal.newBuilder().setPing(true).setPingNanos(ticker.read()).build()));
     watchedLinks = activeLinks;
   }
 

@@ -6,8 +6,6 @@ import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.SocketChannel;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +20,6 @@ import org.slf4j.LoggerFactory;
 final class PeerLinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLinks.class);
 
-  /** Pings and their answers are dropped beyond this, as while a dial hangs. */
-  private static final int MAX_QUEUED_SIGNAL_COUNT = 8;
-
   private final NodeDescriptor peer;
   private final TlsIdentity tls;
   private final ConnectionPool pool = new ConnectionPool();
@@ -32,12 +27,10 @@ final class PeerLinks {
   private volatile @Nullable TlsChannel signalChannel;
   private final FailureDetector detector;
   private final RoundTripMeter roundTrips;
-  private final SendWindow window;
   private volatile boolean hasActivity;
 
   PeerLinks(NodeDescriptor peer, TlsIdentity tls, Ticker ticker, FailureDetector detector) {
     roundTrips = new RoundTripMeter(ticker);
-    window = new SendWindow(ticker, this::sendPing, PeerLinks::scheduleTask);
     this.detector = detector;
     this.peer = peer;
     this.tls = tls;
@@ -49,24 +42,6 @@ final class PeerLinks {
 
   RoundTripMeter getRoundTrips() {
     return roundTrips;
-  }
-
-  SendWindow getWindow() {
-    return window;
-  }
-
-  void sendPing(long nowNanos) {
-    sendSignal(AggregatorSignal.newBuilder().setPing(true).setPingNanos(nowNanos).build());
-  }
-
-  private static void scheduleTask(Runnable task, long delayNanos) {
-    CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
-        .execute(task);
-  }
-
-  void recordAnswer(long pingNanos, long arrivalNanos) {
-    roundTrips.recordAnswer(pingNanos);
-    window.recordAnswer(pingNanos, arrivalNanos, roundTrips.getDelays().path());
   }
 
   ConnectionPool getPool() {
@@ -112,7 +87,7 @@ final class PeerLinks {
 
   /** Sends a signal in the background. The receiver's timeout covers a loss. */
   void sendSignal(AggregatorSignal signal) {
-    if (signal.hasFailure() || signalLock.getQueueLength() < MAX_QUEUED_SIGNAL_COUNT) {
+    if (signal.hasFailure() || !signalLock.isLocked()) {
       Thread.startVirtualThread(() -> writeSignal(signal.toByteArray()));
     }
   }

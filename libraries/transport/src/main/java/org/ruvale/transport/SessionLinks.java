@@ -10,12 +10,6 @@ public interface SessionLinks extends AutoCloseable {
   /** Opens the stream to and from {@code peer} on a non-negative {@code lane}, once. */
   PeerStream openStream(NodeDescriptor peer, int lane);
 
-  /**
-   * Ranks the streams that are opened later by the start of their query, instead of the session's.
-   * A full link serves the oldest first.
-   */
-  default void setQueryStart(long startMillis) {}
-
   /** Throws the session's failure, if it has one. */
   void checkOpen();
 

@@ -6,38 +6,24 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes to a non-blocking socket without waiting. What the lane's {@link SendWindow} or the kernel
- * does not accept is written in the background, so three parties that all write before they read
- * cannot deadlock.
+ * Writes to a non-blocking socket without waiting. What the kernel does not accept is written in
+ * the background, so three parties that all write before they read cannot deadlock.
  */
 final class SocketWriter implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketWriter.class);
 
-  /** The window that a lane's writes pass, and the start of their query. */
-  record Route(SendWindow window, long startMillis) {}
-
-  /** Bytes that may be written when {@code grant} completes. */
-  private record PendingWrite(ByteBuffer bytes, CompletableFuture<Void> grant) {}
-
   private final SocketChannel socket;
 
   /** While it is not empty, the background thread owns the socket. */
-  private final Queue<PendingWrite> backlog = new ArrayDeque<>();
-
-  private @Nullable Route route;
+  private final Queue<ByteBuffer> backlog = new ArrayDeque<>();
 
   SocketWriter(SocketChannel socket) {
     this.socket = socket;
-  }
-
-  synchronized void setRoute(Route laneRoute) {
-    route = laneRoute;
   }
 
   /** Consumes {@code bytes}. */
@@ -46,16 +32,11 @@ final class SocketWriter implements AutoCloseable {
       throw new ClosedChannelException();
     }
     boolean flushed = backlog.isEmpty();
-    CompletableFuture<Void> grant =
-        route == null
-            ? CompletableFuture.completedFuture(null)
-            : route.window().acquireBytes(bytes.remaining(), route.startMillis());
-    if (flushed && grant.isDone()) {
+    if (flushed) {
       socket.write(bytes);
     }
     if (bytes.hasRemaining()) {
-      backlog.add(
-          new PendingWrite(ByteBuffer.allocate(bytes.remaining()).put(bytes).flip(), grant));
+      backlog.add(ByteBuffer.allocate(bytes.remaining()).put(bytes).flip());
       if (flushed) {
         Thread.startVirtualThread(this::writeBacklog);
       }
@@ -78,23 +59,21 @@ final class SocketWriter implements AutoCloseable {
   private void writeBacklog() {
     try {
       socket.configureBlocking(true);
-      for (PendingWrite next = findPendingWrite(); next != null; next = findPendingWrite()) {
-        next.grant().join();
-        socket.write(next.bytes());
+      for (ByteBuffer bytes = findUnwrittenBuffer(); bytes != null; bytes = findUnwrittenBuffer()) {
+        socket.write(bytes);
       }
     } catch (IOException e) {
       LOGGER.debug("writing to a party link failed", e);
       close();
       synchronized (this) {
-        backlog.forEach(write -> write.grant().cancel(false));
         backlog.clear();
       }
     }
   }
 
-  /** Returns the next write, or else returns the socket to the writing thread. */
-  private synchronized @Nullable PendingWrite findPendingWrite() throws IOException {
-    if (!backlog.element().bytes().hasRemaining()) {
+  /** Returns the next buffer, or else returns the socket to the writing thread. */
+  private synchronized @Nullable ByteBuffer findUnwrittenBuffer() throws IOException {
+    if (!backlog.element().hasRemaining()) {
       backlog.remove();
     }
     if (backlog.isEmpty()) {

@@ -118,10 +118,6 @@ final class TlsChannel implements AutoCloseable {
     tls.authenticatePeer(engine.getSession());
   }
 
-  void setRoute(SocketWriter.Route route) {
-    writer.setRoute(route);
-  }
-
   /** Appends {@code bytes}; the last of them are transmitted by {@link #flush}. */
   void write(MemorySegment bytes) throws IOException {
     for (long done = 0; done < bytes.byteSize(); ) {

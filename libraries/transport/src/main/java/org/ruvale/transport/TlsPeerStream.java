@@ -25,7 +25,6 @@ final class TlsPeerStream implements PeerStream {
   private final LaneHeader header;
   private final Mailbox mailbox;
   private final PeerLinks links;
-  private final long startMillis;
   private final String peer;
   private final Counter sentBytesCounter;
   private final AtomicReference<@Nullable TlsChannel> output = new AtomicReference<>();
@@ -34,13 +33,7 @@ final class TlsPeerStream implements PeerStream {
   private long flushedBytes;
   private long receivedBytes;
 
-  TlsPeerStream(
-      LaneHeader header,
-      Mailbox mailbox,
-      PeerLinks links,
-      long startMillis,
-      Counter sentBytesCounter) {
-    this.startMillis = startMillis;
+  TlsPeerStream(LaneHeader header, Mailbox mailbox, PeerLinks links, Counter sentBytesCounter) {
     this.header = header;
     this.mailbox = mailbox;
     this.links = links;
@@ -117,7 +110,6 @@ final class TlsPeerStream implements PeerStream {
     } else {
       setOutput(channel);
     }
-    channel.setRoute(new SocketWriter.Route(links.getWindow(), startMillis));
     header.write(channel);
     return channel;
   }

@@ -18,7 +18,6 @@ final class TlsSessionLinks implements SessionLinks {
   private final Map<NodeDescriptor, PeerLinks> linksByPeer;
   private final Counter sentBytes;
   private final Queue<PeerStream> streams = new ConcurrentLinkedQueue<>();
-  private volatile long startMillis = System.currentTimeMillis();
 
   TlsSessionLinks(
       long sessionId,
@@ -38,15 +37,9 @@ final class TlsSessionLinks implements SessionLinks {
             new LaneHeader(sessionId, lane),
             mailbox,
             requireNonNull(linksByPeer.get(peer)),
-            startMillis,
             sentBytes);
     streams.add(stream);
     return stream;
-  }
-
-  @Override
-  public void setQueryStart(long queryStartMillis) {
-    startMillis = queryStartMillis;
   }
 
   @Override
