@@ -124,3 +124,5 @@ The four steps run one after another, and each is bound by one machine: that of 
 
 The queue, the hedges, the circuits and the load have changed since, and the links have a send window that was tested only on an emulated link. What do they gain on
 the same layout of machines, and is the wait shorter with that window or without it?
+
+## The second run
