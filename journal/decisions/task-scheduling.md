@@ -121,13 +121,13 @@ Whether a fault met a running query was not recorded. The run shows that the par
 
 ## Not done
 
-In the order of their expected effect. Nothing has run on separate machines.
+In the order of their expected effect. [Two runs on separate machines](separate-machines.md) had two triples each.
 
-1. **Measure.** Shaped links on one machine first, with `gateway.shard_count`. The simulation has no caches, so the cost of warming the second homes is unknown, and so is
+1. **Measure many triples.** The simulation has no caches, so the cost of warming the second homes is unknown, and so is
    how far the rates drift when rounds dominate.
 2. **Standby shares.** Every lease still evaluates all rows of a replaced site, and every worker stores them. Evaluate them in the row owner's triple, and forward the result like a site's.
 3. **Owners of row ranges.** An owner has whole sites, so the largest site bounds the fetch, though not at the sizes above. `ColumnRange` needs an end, and `SliceRows` a range of chunks.
-4. **Warm a new epoch or a merged segment** at both homes. A warm-up fills only those of a triple's home tasks that it gets.
+4. **Warm the shares of a new epoch or a merged segment** at both homes; only [its indexes](layouts.md#indexing-before-the-publication) are ready. A warm-up fills only those of a triple's home tasks that it gets.
 5. **Task costs.** All tasks count as equal, which leaves a query's busiest triple about 1.4 times the mean at 20 triples. Workers could report each task's size in coarse steps, which is a decision on what gateways may learn.
-6. **Links.** The leader of a triple [orders memory and batches](one-queue.md), and throttles deferred ones. The party links have no priorities of their own.
+6. **Links.** The leader of a triple [orders memory and batches](one-queue.md), and throttles deferred ones. The party links have no priorities of their own; [a send window](link-priorities.md) gained nothing.
 7. **A Newton fit** is not hedged during its steps, and repeats them all after a fault.

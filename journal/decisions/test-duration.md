@@ -99,3 +99,5 @@ Core-s of `SmokeTest` with its nodes, one run each on a busy machine. None was a
 | `-XX:ActiveProcessorCount=4` | 426 | 429 | no gain |
 | that, and only the first compiler | 295 | 429 | It took longer, and no cluster test would run optimized code, in which two miscompilations were found |
 | thresholds of the optimizing compiler 10 to 20 times as high, on a later commit | 331 | 348 | within the noise |
+
+The next full run took 28 minutes, on commit ecb0ba93. Error Prone ran beside the clusters, and [the nodes poll less](fixed-costs.md).

@@ -9,3 +9,6 @@
 **Fix.** Each value of a number must pass a noisy threshold, or be hidden by noise, for `covariance`; with three values, also for the coefficient.
 
 **Test.** `SmallCountTest.tableFitDoesNotGiveThePersonsWithOneValueOfANumber`.
+
+**Still open.** With two Booleans, `count` and three standard errors give a rare cell; see the [known issues](../../../docs/known-issues.md). A null intercept would close only that design, and not one with
+more terms and impossible patterns. Rounding the standard errors up to two digits wherever `covariance` is null would cover all designs of large cohorts. It was not tried, and the oracle must then allow for it.
