@@ -316,3 +316,145 @@ So the load gained 12 s, and the median site is published after 246 s instead of
 2. Give the wait before a worker starts a span, and find why a light query waits 7 s for a thread in `select`.
 3. The load's mix takes 113 s with 28% of the cores idle, and overlaps nothing. At 5,317 core-s, even full cores would need 166 s, so the sites' 3,569 core-s must fall too.
 4. Alternate with 8c8a7a25 on one machine to decide whether the p99 regressed. Each cluster needs more than 42 GB of free disk while it loads.
+
+## The third run at full size
+
+Release 0.3.0 (d5340e43) against commit ecb0ba93, which adds [one queue](one-queue.md), cheaper circuits and kernels, and a cheaper load at the sites.
+The population, the machine's type and the phases are those of the second run. Each commit loaded a cluster once. Then they ran alternately on that machine,
+three times each, from stopped nodes. Replicas shared their large files through hard links, except for the linkers of the running cluster.
+The third run of ecb0ba93 ended with two more phases, and a check followed:
+
+```sh
+    ... --phase rate=5,duration=21,kill=aggregator-a-1 --phase rate=10,duration=20
+./ruvale bench --cluster DIR --warm-up 0 --sequential 1
+```
+
+**The check has no verdict.** It was expected to take 400 s, and a timeout ended it after about 530 s. The oracle had its 36 epochs after 112 s, and had reported no wrong
+answer by the end. It reports each at once but prints no progress, so it is unknown how many of the about 1,300 answers it compared.
+The answers of 0.3.0 were not checked, because its oracle aborts at this size.
+
+### The alternating comparison
+
+Runs 1, 2 and 3. Costs are for each submitted query; those of 0.3.0 are converted from its figures for each released one. The machine is virtual, and its host
+was busy in runs 1 and 3: it took 1%, 0% and 4% of the cores' time from the 200 queries of ecb0ba93.
+
+| figure | 0.3.0 | ecb0ba93 | target | limit |
+|---|---|---|---|---|
+| **5 queries/s, 200 queries:** refused | 13, 10, 26 | 0, 0, 0 | 0, met | |
+| p99 of the answers, s | 27.0, 29.4, 27.6 | 9.0, 9.8, 12.1 | 0.7, missed | |
+| p50 of the answers, s | 7.8, 10.9, 10.6 | 3.4, 5.9, 7.3 | | 0.012 |
+| answers a second | 3.4, 3.6, 3.3 | 4.2, 4.6, 4.2 | | |
+| core-s | 8.0, 7.9, 7.7 | 6.4, 6.3, 6.5 | 1.5, missed | 0.35 |
+| of the workers | 6.1, 6.0, 5.9 | 4.8, 4.8, 4.8 | | |
+| of the sites | 1.2, 1.2, 1.1 | 1.1, 1.0, 1.1 | | |
+| MB | 201, 225, 194 | 106, 117, 107 | 60, missed | 30 |
+| MB of the heaviest 5% | not measured | 498, 477, 443 | 200, missed | |
+| rounds | not measured | 163, 166, 167 | 120, missed | 60 |
+| peak memory, GB | 100, 99, 101 | 89, 91, 90 | 60, missed | |
+| **the 75 queries before, at 5 queries/s:** refused | 2, 2, 4 | 0, 0, 0 | | |
+| longest wait of the answers, s | 16.9, 13.3, 27.5 | 13.0, 16.0, 21.6 | | |
+| p50 of the answers, s | 9.5, 6.8, 10.3 | 6.8, 3.9, 8.0 | | |
+| core-s | 9.7, 8.1, 12.3 | 8.0, 7.0, 9.0 | | |
+| **the first 40 s, at 1 query/s:** longest wait, s | 10.2, 8.6, 11.4 | 5.6, 3.1, 7.0 | 2, missed | |
+| p50, s | 1.8, 1.8, 2.5 | 0.71, 0.64, 1.4 | | |
+| core-s | 27.1, 22.8, 25.6 | 13.9, 13.6, 15.9 | | |
+| **25 queries, one at a time:** p50, s | 0.46, 0.40, 0.44 | 0.36, 0.30, 0.31 | | 0.012 |
+| longest wait, s | 0.99, 0.99, 1.43 | 0.73, 0.73, 1.17 | | |
+| core-s | 8.1, 6.5, 8.2 | 6.1, 4.8, 6.0 | 1.5, missed | 0.35 |
+| mean MB | 277, 231, 255 | 138, 104, 125 | 60, missed | 30 |
+| rounds | not measured | 163, 150, 163 | 120, missed | 60 |
+| **the load,** one run: seconds | 315 | 217 | 100, missed | 47 |
+| core-s: all; sites; linkers | 7,868; 5,529; 1,599 | 4,487; 2,948; 1,005 | 3,000, missed | 1,510 |
+| peak memory; disk, GB | 82.0; 41.4 | 50.1; 42.5 | 50, missed | |
+
+| ecb0ba93, once | queries | refused | p50 of the answers, s | p99, s | core-s | answers a second | target |
+|---|---|---|---|---|---|---|---|
+| 5 queries/s, a worker killed | 105 | 0 | 3.7 | 5.0 | 6.1 | | p99 of 1.5 s, missed |
+| 10 queries/s, after that worker's restart | 200 | 14 | 22.7 | 48.3 | 7.6 | 3.3 | p99 of 1 s and 20 answers a second, missed |
+
+Against 0.3.0, the p99 at 5 queries/s fell by 56 to 67%, the bytes by 45 to 48%, and the CPU time by 16 to 20%. **Only the target of no refusals at that rate is met.** What is no better, or worse:
+
+- **A query's CPU time has not measurably fallen since 8c8a7a25,** which saved 16 to 23% against 0.3.0 in the first run. The gains of the kernels and circuits do not show here.
+- **The median at 5 queries/s is worse** than the 3.0 to 4.7 s of bcf6da62 on another machine, while the worst p99 fell from 19.4 to 12.1 s. Serving the oldest query first
+  would have both effects, but no run isolates it. The p99 of bcf6da62's other two runs, 7.7 and 7.9 s, was better than all three here.
+- In run 2, the longest wait of the 75 queries was worse than that of 0.3.0, which refused two of them.
+- At 10 queries/s, fewer were answered than at 5, and fewer than the 5.3 a second of 0.3.0 on another machine. The restarted worker was cold, which may explain it.
+
+### Queries of ecb0ba93
+
+Run 2 at 5 queries/s, which was chosen beforehand: p50 5.9 s and p99 9.8 s, against a limit of 0.012 s. The workers' rows of `derive` and `debit` are omitted.
+
+| typical: the middle fifth | half done | 90% | last | seconds | computing | sending and receiving | waiting for a core | waiting for peers | waiting without a thread | rounds | MB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| admission | | | 0.065 | 0.065 | | | | | | | |
+| gateway queue | | | 0.465 | 0.4 | | | | | | | |
+| load | 0.661 | 0.788 | 0.788 | 0.168 | 0.005 | 0 | 0.032 | 0.049 | 0.081 | 0 | 0 |
+| queue | 2.15 | 2.16 | 2.16 | 1.48 | 0 | 0 | 0 | 0 | 1.48 | 0 | 0 |
+| fetch | 2.32 | 2.33 | 2.33 | 0.171 | 0.003 | 0.001 | 0.021 | 0.048 | 0.097 | 10.4 | 0.027 |
+| permute | 2.5 | 2.6 | 2.6 | 0.153 | 0.009 | 0 | 0.057 | 0.081 | 0.005 | 9.9 | 0.02 |
+| select | 4.19 | 4.21 | 4.21 | 1.72 | 0.022 | 0.008 | 0.115 | 0.43 | 1.15 | 32.3 | 21.1 |
+| evaluate | 5.71 | 5.72 | 5.72 | 1.51 | 0.073 | 0.031 | 0.333 | 0.759 | 0.317 | 108 | 74.1 |
+| release | 5.86 | 5.87 | 5.87 | 0.145 | 0.005 | 0.002 | 0.031 | 0.103 | 0.003 | 13.4 | 0.084 |
+| **all worker phases** | 5.86 | 5.87 | 5.87 | 5.35 | 0.118 | 0.043 | 0.589 | 1.47 | 3.13 | 167 | 95 |
+| answer | | | 5.92 | | | | | | | | |
+
+| slowest 1% | half done | 90% | last | seconds | computing | sending and receiving | waiting for a core | waiting for peers | waiting without a thread | rounds | MB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| admission | | | 0.051 | 0.051 | | | | | | | |
+| gateway queue | | | 0.052 | 0.001 | | | | | | | |
+| load | 0.223 | 0.288 | 0.288 | 0.153 | 0.004 | 0 | 0.027 | 0.054 | 0.068 | 0 | 0 |
+| queue | 8.77 | 8.78 | 8.78 | 8.55 | 0 | 0 | 0 | 0 | 8.55 | 0 | 0 |
+| fetch | 9.17 | 9.19 | 9.19 | 0.385 | 0.006 | 0.003 | 0.036 | 0.075 | 0.265 | 20 | 0.05 |
+| permute | 9.44 | 9.52 | 9.52 | 0.229 | 0.027 | 0 | 0.067 | 0.132 | 0.002 | 0 | 0 |
+| select | 10.4 | 10.4 | 10.4 | 1.02 | 0.075 | 0.033 | 0.229 | 0.645 | 0.04 | 20 | 180 |
+| evaluate | 15.4 | 15.4 | 15.4 | 4.99 | 0.344 | 0.143 | 0.949 | 3.5 | 0.059 | 201 | 426 |
+| release | 15.6 | 15.6 | 15.6 | 0.198 | 0.006 | 0.003 | 0.039 | 0.146 | 0.003 | 20 | 0.016 |
+| **all worker phases** | 15.6 | 15.6 | 15.6 | 15.5 | 0.463 | 0.182 | 1.35 | 4.55 | 8.99 | 260 | 603 |
+| answer | | | 15.7 | | | | | | | | |
+
+| machine | seconds | computing | kernel | disk wait | stolen | idle | sent MB/s | disk MB/s | cores of the busiest roles |
+|---|---|---|---|---|---|---|---|---|---|
+| until 90% were answered | 0.21 to 40.7 | 82% | 11% | 0% | 0% | 7% | 1610 | 4.48 | aggregator 21.6, site 5, control 1 |
+| the rest | 40.7 to 43.6 | 73% | 10% | 0% | 0% | 17% | 1940 | 1.48 | aggregator 23.5, site 1.1, control 0.7 |
+
+| slowest queries | at | wait | MB | rounds | why |
+|---|---|---|---|---|---|
+| a dense regression | 25.1 | 17.3 | 484 | 246 | 3.44 times the mean CPU time; 12.8 s in `queue`, waiting without a thread |
+| a dense regression | 21.3 | 14.1 | 723 | 274 | 5.17 times the mean CPU time; 7.14 s in `evaluate`, mostly waiting for peers |
+
+| worker | a-1 | a-2 | b-1 | b-2 | c-1 | c-2 |
+|---|---|---|---|---|---|---|
+| was last | 14% | 8% | 20% | 19% | 15% | 25% |
+| MB a query | 46 | 47.8 | 54 | 57.4 | 54.7 | 57.4 |
+| core-ms a MB | 8.97 | 9.09 | 8.86 | 8.67 | 8.65 | 8.6 |
+
+- **The machine was computing:** 93% busy, with no disk wait. At 6.3 core-s a query, 5 queries/s need 31.5 of the 32 cores. A typical query's workers computed and sent for 0.16 s of its 5.9 s.
+  Alone, a typical query took 0.29 s, of which they computed and sent for 0.11 s, and the machine was 56% idle.
+- **There is no long tail across workers.** The last one ends at most 0.13 s after the median one, and none is slower.
+- **The slowest queries are now heavy ones,** with 603 MB against 64 MB in the second run. In runs 1 and 3 they had 777 and 415 MB.
+- **The queries' spans cover 2.8 of the workers' 4.75 core-s,** as the sum of MB times core-ms a MB. The other 2 core-s exceed the target by themselves, and this run has no profile of them.
+  Compilation, garbage collection, new epochs and RPCs are the candidates.
+
+### The load of ecb0ba93
+
+217 s and 4,490 core-s, against a limit of 47 s and 1,510 core-s.
+
+| phase | nodes | half done | 90% | last | seconds a node |
+|---|---|---|---|---|---|
+| site parse | 17 | 24.4 | 56 | 60.2 | 30.4 |
+| site commit | 17 | 36.4 | 68.1 | 72.4 | 9.7 |
+| shuffler mix, with the sites' encoding | 1 | | | 169 | 96.7 |
+| shuffler link | 1 | | | 207 | 37.9 |
+| shuffler layout | 1 | | | 217 | 9.63 |
+| in an epoch | 17 | 217 | 217 | 217 | |
+
+| machine | seconds | computing | kernel | disk wait | stolen | idle | sent MB/s | disk MB/s | cores of the busiest roles |
+|---|---|---|---|---|---|---|---|---|---|
+| until 90% of the sites were in an epoch | 0.166 to 217 | 61% | 5% | 7% | 0% | 27% | 315 | 253 | site 13.6, linker 4.6, shuffler 1.2 |
+| until 90% of the sites had committed | 0.166 to 68.3 | 84% | 4% | 0% | 0% | 12% | 83.3 | 202 | site 24.6, aggregator 2.2, control 0.3 |
+| mix | 72.6 to 169 | 51% | 5% | 13% | 0% | 31% | 574 | 355 | site 12.2, linker 3, shuffler 1.9 |
+| link | 169 to 207 | 54% | 9% | 8% | 0% | 29% | 156 | 112 | linker 18.5, site 0.6, shuffler 0.4 |
+| layout | 207 to 217 | 23% | 2% | 0% | 0% | 75% | 97.4 | 118 | shuffler 5.3, linker 1, site 1 |
+
+The last sites to commit have more work: 3.96 and 3.35 times the median site's rows. The mix still starts after them and takes 45% of the time,
+with 44% of the cores idle or waiting for the disk. At 4,487 core-s, even full cores would need 140 s, and the sites' 2,948 core-s alone nearly reach the target.
