@@ -130,7 +130,7 @@ the same layout of machines, and is the wait shorter with that window or without
 Commit ecb0ba93 on fresh machines with the first run's layout, loaded by its parent commit. The figures are those without the [send window](link-priorities.md#on-separate-machines-and-its-removal), one run each. All nodes
 were restarted before the first four phases, and the workers before the last three. The fault phases have the first run's queries; the others do not. Some queries were sent twice, so a site may have had their columns cached.
 **This is no alternating comparison:** the two runs had different machines.
-CHECKED
+**The oracle checked all 1,083 answers, on 89 epochs, and none was wrong.** They include those with the window.
 
 | phase | queries | refused | p50, s | p99, s | core-s | MB; heaviest 5% | rounds | first run: p50, p99 | target |
 |---|---|---|---|---|---|---|---|---|---|
