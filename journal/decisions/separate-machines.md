@@ -215,3 +215,10 @@ The mix took 149 s instead of 122 s, although no machine was more than 51% busy.
 A later batch of 1.5M rows was published after 55 s, of which the workers' [indexing](layouts.md#indexing-before-the-publication) took 0.9 s.
 
 After each restart of all nodes, control had no stable leader for 30 to 50 s. Its five members and the gateways shared four cores, and a cold leader lost its first term. The cause of the rest was not found.
+
+## The third question
+
+Leased tasks, row owners and the cheaper load have never run above 42M records or with more than two triples. At 420M records and 100 sites, with ten times the machines and links, is the p99 at 1 query/s
+within 1.5 times that of 42M, also with a worker lost and another slowed, and which step grows faster than the records? One machine holds 42M records at most.
+
+The smallest clusters that answer it are that of the target at 42M, with 100 sites, and one of ten times its machines. The first also rehearses the second. Workers join only after the load, which does not need them.

@@ -81,7 +81,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--partitioned",
       description =
-          "The sites of --cluster have loaded the population themselves. Save the answers for 'ruvale check'.")
+          "The sites of --cluster load the population themselves. Wait for that, and save the answers for 'ruvale check'.")
   boolean isPartitioned;
 
   @Mixin Phase defaultPhase = new Phase();

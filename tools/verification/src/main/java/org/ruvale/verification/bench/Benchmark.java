@@ -14,11 +14,7 @@ import org.ruvale.cluster.LocalCluster;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.node.TaskGroup;
 import org.ruvale.synthetic.Population;
-import org.ruvale.verification.Reports;
-import org.ruvale.verification.bench.ResourceUsage.Counters;
 import org.ruvale.verification.evaluation.LinkReader;
-import org.ruvale.verification.timing.LoadTables;
-import org.ruvale.verification.timing.SpanCollector;
 import tools.jackson.databind.JsonNode;
 
 /** One run against a running cluster: load, warm-up, timed phases, exact queries and the check. */
@@ -33,8 +29,6 @@ record Benchmark(
     TableOutput tableOutput) {
   /** The epsilon at which the noise of every statistic is zero. */
   static final BigDecimal EXACT_EPSILON = new BigDecimal("1e15");
-
-  private static final Duration LOAD_POLL_INTERVAL = Duration.ofSeconds(2);
 
   /** Runs everything; {@code beforeCheck} runs once the cluster is no longer needed. */
   BenchReport runBenchmark(Runnable beforeCheck, PrintStream progress)
@@ -144,39 +138,12 @@ record Benchmark(
       }
       return null;
     }
-    NetworkConfig network = cluster.getNetwork();
-    System.err.println("Loading " + network.sites().size() + " sites");
-    try (FootprintMonitor footprint = new FootprintMonitor(cluster.getNodes());
-        SpanCollector spans = new SpanCollector(network.nodes(), LOAD_POLL_INTERVAL)) {
-      ResourceUsage before = ResourceUsage.fetchUsage(network.nodes());
-      long start = System.nanoTime();
-      List<LoadTables.Upload> uploads =
-          TaskGroup.mapConcurrently(
-              network.sites(),
-              network.sites().size(),
-              site -> {
-                JsonNode batch =
-                    driver.commitBatch(site, workspace.getSiteFile(site), LOAD_TIMEOUT);
-                driver.waitUntilPublished(site, batch, LOAD_TIMEOUT);
-                return new LoadTables.Upload(
-                    site, batch.path("row_count").asLong(), spans.convertTime(System.nanoTime()));
-              });
-      double seconds = BenchReport.getSecondsSince(start);
-      workspace.markLoaded();
-      ResourceUsage usage = ResourceUsage.fetchUsage(network.nodes()).subtractUsage(before);
-      BenchReport.Load load =
-          new BenchReport.Load(
-              uploads.stream().mapToLong(LoadTables.Upload::rowCount).sum(),
-              BenchReport.roundFigure(seconds),
-              BenchReport.roundFigure(usage.sumCounter(Counters::cpuSeconds)),
-              usage.sumCounterBy(node -> node.role().getLabel(), Counters::cpuSeconds, 1),
-              footprint.finishSampling());
-      System.err.println("Loaded: " + Reports.formatReport(load, true));
-      var tables =
-          new LoadTables(
-              spans.finishRecording(), spans.convertTime(start), uploads, load.coreSeconds());
-      tableOutput.writeTables(tables.formatTables(), progress);
-      return load;
-    }
+    FirstLoad firstLoad = new FirstLoad(cluster, tableOutput, progress);
+    BenchReport.Load load =
+        workspace.isPartitioned()
+            ? firstLoad.observeUploads()
+            : firstLoad.uploadFiles(workspace, driver);
+    workspace.markLoaded();
+    return load;
   }
 }

@@ -25,6 +25,7 @@ final class Workspace {
 
   private final Path directory;
   private final Population population;
+  private final boolean isPartitioned;
 
   private State state;
 
@@ -46,10 +47,10 @@ final class Workspace {
   /**
    * Opens the workspace, and generates the population unless an earlier run did.
    *
-   * @param isPartitioned whether the sites have generated and loaded it on their own machines
+   * @param isPartitioned whether the sites generate and load it on their own machines
    */
   Workspace(Path directory, Population population, boolean isPartitioned) throws IOException {
-
+    this.isPartitioned = isPartitioned;
     this.directory = directory;
     this.population = population;
     if (Files.exists(getStateFile(directory))) {
@@ -65,7 +66,7 @@ final class Workspace {
       if (!isPartitioned) {
         getWriter().writePopulation(population);
       }
-      state = new State(FORMAT_VERSION, population, isPartitioned, 0, List.of());
+      state = new State(FORMAT_VERSION, population, false, 0, List.of());
     }
     saveState(state.loaded(), state.runCount() + 1, state.batches());
   }
@@ -87,6 +88,10 @@ final class Workspace {
 
   Path getDirectory() {
     return directory;
+  }
+
+  boolean isPartitioned() {
+    return isPartitioned;
   }
 
   State getState() {

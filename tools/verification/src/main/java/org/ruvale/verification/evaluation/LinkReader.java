@@ -1,6 +1,7 @@
 package org.ruvale.verification.evaluation;
 
 import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.ruvale.cluster.LocalCluster;
@@ -122,6 +124,16 @@ public final class LinkReader implements AutoCloseable {
       throw new IOException("the cluster has published no epoch; ingest a batch first");
     }
     return epoch;
+  }
+
+  /** Returns the row count of each site that has rows in the latest epoch. */
+  public Map<String, Long> readRowCounts() throws IOException {
+    ControlEpoch epoch = control.readState().latestEpoch();
+    return Maps.filterValues(
+        Maps.toMap(
+            cluster.getNetwork().sites(),
+            site -> NetworkState.getWatermark(epoch, site).getRowCount()),
+        rowCount -> rowCount > 0);
   }
 
   /** Reads an epoch that is still inside the retention window. */

@@ -2,6 +2,7 @@ package org.ruvale.verification.timing;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.function.ToLongFunction;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.trace.SpanLog;
@@ -21,6 +22,14 @@ public final class Recording {
 
   List<NodeSpan> getSpans() {
     return spans;
+  }
+
+  /** Returns when the first span of {@code job} began. */
+  public OptionalDouble findFirstStart(String job) {
+    return spans.stream()
+        .filter(span -> span.span().job().equals(job))
+        .mapToDouble(NodeSpan::start)
+        .min();
   }
 
   /** Returns the readings of each node that has answered, in their order. */
