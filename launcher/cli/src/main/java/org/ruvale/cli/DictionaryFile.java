@@ -38,10 +38,12 @@ public record DictionaryFile(
       throw new ConfigException(e.getMessage() + "\nA dictionary has this form:\n" + EXAMPLE, e);
     }
     List<Column> columns = new ArrayList<>(DataDictionary.DEFAULT.columns());
+    columns.removeAll(DataDictionary.OPTIONAL_COLUMNS);
     for (Column column : requireNonNullElse(contents.columns, List.<Column>of())) {
       checkFields(column);
       int index = columns.indexOf(Column.ofKind(column.name(), Kind.CODES));
-      if (DataDictionary.DEFAULT.findColumn(column.name()).isEmpty()) {
+      if (DataDictionary.DEFAULT.findColumn(column.name()).isEmpty()
+          || DataDictionary.isOptional(column.name())) {
         columns.add(column);
       } else {
         checkArgument(
@@ -53,7 +55,8 @@ public record DictionaryFile(
         columns.set(index, column);
       }
     }
-    return new DataDictionary(columns, requireNonNullElse(contents.codeLists, Map.of()));
+    return new DataDictionary(columns, requireNonNullElse(contents.codeLists, Map.of()))
+        .withOptionalColumns(List.of());
   }
 
   private static void checkFields(Column column) {

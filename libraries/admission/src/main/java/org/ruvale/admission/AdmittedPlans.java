@@ -8,6 +8,8 @@ import org.ruvale.config.PrivacyLimits;
 import org.ruvale.config.Role;
 import org.ruvale.controlclient.AdmissionTickets;
 import org.ruvale.controlclient.Budget;
+import org.ruvale.controlclient.EventTypes;
+import org.ruvale.controlclient.NetworkState;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.Pricing;
 import org.ruvale.query.QueryCompiler;
@@ -20,7 +22,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Compiles an admitted query again. A debit pays for one plan, since another plan has other noise.
- * The sites and limits of the admission still apply, unless the network's limits are now stricter.
+ * The sites, columns and limits of the admission still apply, unless the network's limits are now
+ * stricter.
  */
 public final class AdmittedPlans {
   public static final int DEFAULT_BATCH_SLOT_COUNT = 1 << 20;
@@ -44,6 +47,11 @@ public final class AdmittedPlans {
         privacy.maxQueryEpsilon(),
         privacy.queryDelta(),
         privacy.minCellSize());
+  }
+
+  /** Returns the settings under which a gateway compiles a new query. */
+  public static QuerySettings getQuerySettings(NetworkConfig network, NetworkState state) {
+    return getQuerySettings(network).withDictionary(EventTypes.getDictionary(network, state));
   }
 
   public static Pricing getPricing(ControlProject project) {
@@ -70,6 +78,7 @@ public final class AdmittedPlans {
         .setDelta(query.getCost().getDelta())
         .setEpsilon(query.getCost().getEpsilon())
         .setRho(query.getCost().getRho())
+        .addAllDictionaryDigests(query.getDictionaryDigestsList())
         .build();
   }
 
@@ -94,6 +103,11 @@ public final class AdmittedPlans {
               settings.maxEpsilon(),
               settings.delta().min(cost.toCost().delta()),
               Math.max(settings.minCellSize(), plan.getMinCellSize()));
+    }
+    if (plan.getDictionaryDigestsCount() > 0) {
+      settings =
+          settings.withDictionary(
+              network.dictionary().selectDefinitions(plan.getDictionaryDigestsList()));
     }
     return Optional.of(new QueryCompiler(settings).compile(text, pricing))
         .filter(

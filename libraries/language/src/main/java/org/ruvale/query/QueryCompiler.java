@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.ruvale.query.compiler.QueryReader;
 import org.ruvale.query.plan.QueryLimits;
+import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.syntax.DocumentReader;
 
 /** Compiles query documents for one network configuration. Deterministic and thread-safe. */
@@ -28,6 +29,20 @@ public final class QueryCompiler {
    * @throws InvalidQueryException if the query is invalid or exceeds one of {@link QueryLimits}
    */
   public CompiledQuery compile(String document, Pricing pricing) {
+    try {
+      return compile(document, pricing, settings);
+    } catch (InvalidQueryException e) {
+      // A query may name an event type before any site has stored one.
+      DataDictionary dictionary = settings.dictionary().withEventTypes();
+      if (dictionary.equals(settings.dictionary())
+          || DataDictionary.EVENT_TYPES.stream().noneMatch(type -> document.contains(type))) {
+        throw e;
+      }
+      return compile(document, pricing, settings.withDictionary(dictionary));
+    }
+  }
+
+  private static CompiledQuery compile(String document, Pricing pricing, QuerySettings settings) {
     CompiledQuery query =
         new QueryReader(settings, DocumentReader.readDocument(document)).compileQuery(pricing);
     ResultSize.checkSize(query);

@@ -28,4 +28,8 @@ public record QuerySettings(
         "delta %s is outside 1e-15 to 1e-3",
         delta);
   }
+
+  public QuerySettings withDictionary(DataDictionary newDictionary) {
+    return new QuerySettings(newDictionary, sites, maxEpsilon, delta, minCellSize);
+  }
 }

@@ -45,6 +45,11 @@ public record NetworkConfig(
     Map<String, JsonNode> settings) {
   public static final int FORMAT_VERSION = 4;
 
+  /** A description of an earlier release gains the built-in columns that it lacks. */
+  public NetworkConfig {
+    dictionary = dictionary.withOptionalColumns(linkage.extraIdentifiers());
+  }
+
   /** Reads and validates a network description. */
   public static NetworkConfig read(Path file) {
     NetworkConfig network = ConfigFiles.read(file, NetworkConfig.class);
@@ -60,7 +65,10 @@ public record NetworkConfig(
         .substring(0, 16);
   }
 
-  /** Returns this description with the parts of {@code other} that a running node cannot change. */
+  /**
+   * Returns this description with the parts of {@code other} that a running node cannot change: its
+   * linkage settings, and its dictionary unless this one only adds to that.
+   */
   public NetworkConfig withDictionaryAndLinkageOf(NetworkConfig other) {
     return new NetworkConfig(
         formatVersion,
@@ -73,7 +81,7 @@ public record NetworkConfig(
         aggregatorOperators,
         orderChecksum,
         nodes,
-        other.dictionary,
+        dictionary.isExtensionOf(other.dictionary) ? dictionary : other.dictionary,
         privacy,
         other.linkage,
         settings);

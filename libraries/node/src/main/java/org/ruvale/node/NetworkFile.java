@@ -46,8 +46,9 @@ final class NetworkFile implements Supplier<NetworkConfig> {
   }
 
   /**
-   * Adopts a changed file, unless it is invalid or contradicts stored data. The dictionary and the
-   * linkage settings stay those of the start, and do not hold back the rest, such as a revocation.
+   * Adopts a changed file, unless it is invalid or contradicts stored data. The linkage settings
+   * and existing column definitions stay those of the start, and do not hold back the rest, such as
+   * a revocation.
    */
   void reload(Consumer<NetworkConfig> checkSettings) {
     try {

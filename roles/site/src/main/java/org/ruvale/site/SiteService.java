@@ -6,7 +6,6 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -157,11 +156,6 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
       SiteShareRequest request, Principal caller, Consumer<SiteShareResponse> sink) {
     int operatorIndex = context.network().aggregatorOperators().indexOf(caller.organization());
     checkRequest(operatorIndex >= 0, "the caller is not an aggregator operator");
-    Optional<String> differentColumn =
-        context.network().dictionary().findDifferentColumn(request.getDictionaryDigestsList());
-    checkRequest(
-        differentColumn.isEmpty(),
-        "its dictionary defines " + differentColumn.orElse("") + " otherwise than the gateway's");
     long watermark = request.getWatermark();
     ColumnStore.Snapshot snapshot =
         follower
@@ -171,8 +165,13 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
         watermark == 0 || watermark > snapshot.discardedRowCount(),
         "the site has discarded the rows before watermark");
     authorizer.authorizeRequest(caller, request);
+    var parser =
+        new RequestedColumns(
+            snapshot.dictionary(),
+            request.getDictionaryDigestsList(),
+            log.listBatches(0, watermark));
     List<RecordExpression> columns =
-        request.getColumnsList().stream().map(column -> parseColumn(column, snapshot)).toList();
+        request.getColumnsList().stream().map(column -> parseColumn(column, parser)).toList();
     var message =
         SiteShareResponse.newBuilder()
             .setWatermark(watermark)
@@ -207,11 +206,10 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
     return lastBatch.entry().getChainedDigest();
   }
 
-  private static RecordExpression parseColumn(
-      SiteColumnRequest column, ColumnStore.Snapshot snapshot) {
+  private static RecordExpression parseColumn(SiteColumnRequest column, RequestedColumns parser) {
     checkRequest(column.getFirstChunk() >= 0, "first_chunk is negative");
     try {
-      return RecordExpression.parse(column.getColumn(), snapshot.dictionary());
+      return parser.parseColumn(column.getColumn());
     } catch (IllegalArgumentException e) {
       throw Status.INVALID_ARGUMENT.withDescription(e.getMessage()).asRuntimeException();
     }

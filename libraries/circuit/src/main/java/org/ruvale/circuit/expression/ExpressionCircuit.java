@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
 import org.ruvale.mpc.circuit.PlaintextCircuit;
@@ -32,11 +33,18 @@ public final class ExpressionCircuit {
   /**
    * Returns the words at {@code [expression][plane]} of {@code value - range.min()}.
    *
-   * @param source returns an input's planes, least significant first, as many as its range's width
+   * @param source returns an input's planes, least significant first, * of which absent ones are
+   *     zero and those beyond its range's width are ignored
    */
   public long[][][] evaluate(Function<Input, long[][]> source, int wordCount) {
     long[][] inputPlanes =
-        inputs.keySet().stream().map(source).flatMap(Arrays::stream).toArray(long[][]::new);
+        inputs.entrySet().stream()
+            .flatMap(input ->
+                Stream.concat(
+                        Arrays.stream(source.apply(input.getKey())),
+                        Stream.generate(() -> new long[wordCount]))
+                    .limit(input.getValue().getWidth()))
+            .toArray(long[][]::new);
     long[][] planes = circuit.evaluate(inputPlanes, wordCount);
     long[][][] results = new long[outputs.size()][][];
     for (int i = 0, start = 0; i < results.length; start += results[i++].length) {

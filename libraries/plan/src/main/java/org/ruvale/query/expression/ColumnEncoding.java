@@ -167,4 +167,16 @@ public final class ColumnEncoding {
         value.stripTrailingZeros().scale() <= scale, "expected at most %s decimal places", scale);
     return value.movePointRight(scale).longValue();
   }
+
+  /** Returns the name of the column whose cells determine a leaf of a record expression. */
+  public static String getStoredColumn(Input input) {
+    String name =
+        switch (input) {
+          case Input.ColumnValue(String column) -> column;
+          case Input.ColumnPresent(String column) -> column;
+          case Input.HasCode(String column, var _) -> column;
+          default -> throw new IllegalArgumentException("A record has no input " + input);
+        };
+    return name.equals(PRINCIPAL_DIAGNOSIS.name()) ? "diagnoses" : name;
+  }
 }

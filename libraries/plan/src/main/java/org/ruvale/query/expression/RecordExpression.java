@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.ruvale.query.schema.CodePattern;
 import org.ruvale.query.schema.DataDictionary;
 
@@ -29,7 +30,8 @@ public record RecordExpression(Expression expression, String text) {
   }
 
   /**
-   * Parses untrusted text and checks it against the site's own dictionary.
+   * Parses untrusted text and checks it against the site's own dictionary. The expression may know
+   * only the first levels of a category, so the caller must check that its rows have no other.
    *
    * @throws IllegalArgumentException if {@code text} is not the canonical form of an expression
    *     over {@code dictionary}
@@ -43,9 +45,10 @@ public record RecordExpression(Expression expression, String text) {
         "record expression must have 1 to %s nodes",
         MAX_NODE_COUNT);
     var nodes = new ArrayList<Expression>();
+    DataDictionary fullDictionary = dictionary.withEventTypes();
     for (String line : lines.subList(1, lines.size())) {
       try {
-        nodes.add(parseNode(Splitter.on(' ').splitToList(line), nodes, dictionary));
+        nodes.add(parseNode(Splitter.on(' ').splitToList(line), nodes, fullDictionary));
       } catch (RuntimeException e) {
         throw new IllegalArgumentException(
             "record expression node " + nodes.size() + " is invalid: " + e.getMessage(), e);
@@ -120,7 +123,11 @@ public record RecordExpression(Expression expression, String text) {
             ColumnEncoding.findColumn(dictionary, name)
                 .orElseThrow(() -> new IllegalArgumentException("unknown column " + name));
         yield switch (tokens.getFirst()) {
-          case "value" -> ColumnEncoding.createValueInput(column);
+          case "value" ->
+              ColumnEncoding.createValueInput(
+                  column.kind() == DataDictionary.Kind.CATEGORY
+                      ? column.limitLevels(Integer.parseInt(arguments.getLast()) + 1)
+                      : column);
           case "present" -> ColumnEncoding.createPresentInput(column);
           default ->
               ColumnEncoding.createHasCodeInput(
@@ -139,5 +146,15 @@ public record RecordExpression(Expression expression, String text) {
                   .map(Long::valueOf)
                   .toList());
     };
+  }
+
+  /**
+   * Returns how many levels of a category column it distinguishes; nothing if it reads no level.
+   */
+  public Optional<Integer> findLevelCount(String column) {
+    return Expression.listInputs(List.of(expression)).stream()
+        .filter(input -> input.getInput().equals(new Input.ColumnValue(column)))
+        .map(input -> (int) input.getRange().max() + 1)
+        .findFirst();
   }
 }

@@ -4,7 +4,6 @@ import com.google.common.base.Throwables;
 import java.nio.file.NoSuchFileException;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,15 +36,6 @@ public record QueryLoader(NodeContext context, ControlClient control, LayoutCach
     implements ChunkSource {
   LoadedQuery loadQuery(AggregatorEvaluateRequest request) {
     NetworkConfig network = context.network();
-    Optional<String> differentColumn =
-        network
-            .dictionary()
-            .findDifferentColumn(request.getAdmittedPlan().getDictionaryDigestsList());
-    if (differentColumn.isPresent()) {
-      throw SessionFailure.forWorker(
-          context.self().name(),
-          "its dictionary defines " + differentColumn.get() + " otherwise than the gateway's");
-    }
     CompiledQuery query = compileQuery(request, network);
     ControlEpoch epoch = readEpoch(new EpochNumber(request.getEpoch()));
     List<String> sites = NetworkState.filterIncludedSites(epoch, query.plan().sites());
@@ -104,7 +94,9 @@ public record QueryLoader(NodeContext context, ControlClient control, LayoutCach
     } catch (InvalidQueryException e) {
       // The gateway has compiled this text, so another worker can, and a refusal would be final.
       throw SessionFailure.forWorker(
-          context.self().name(), "its network description rejects the query: " + e.getMessage());
+          context.self().name(),
+          "its network description lacks a column or level, or defines one otherwise than the gateway's: "
+              + e.getMessage());
     }
   }
 

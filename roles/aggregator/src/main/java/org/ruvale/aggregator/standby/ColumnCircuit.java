@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.query.expression.ColumnEncoding;
+import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Input;
 import org.ruvale.sharing.StandbyLayout;
 import org.ruvale.sharing.StandbyLayout.Placement;
@@ -61,7 +63,11 @@ final class ColumnCircuit {
       matchWires.put(calls.get(index), inputs.getLast());
     }
     calls.forEach(call -> matchWires.computeIfAbsent(call, _ -> compileMatch(call)));
-    var compiler = new ExpressionCompiler(this::compileInput);
+    Map<Input, Integer> widths = new HashMap<>();
+    Expression.listInputs(columns.stream().map(column -> column.expression().expression()).toList())
+        .forEach(input -> widths.put(input.getInput(), input.getRange().getWidth()));
+    var compiler =
+        new ExpressionCompiler(input -> compileInput(input, requireNonNull(widths.get(input))));
     List<Bit> outputs = new ArrayList<>();
     columns.forEach(
         column -> outputs.addAll(compiler.compile(column.expression().expression()).bits()));
@@ -70,18 +76,6 @@ final class ColumnCircuit {
     inputs.addAll(wiresByPlane.values());
     planes = Ints.toArray(wiresByPlane.keySet());
     circuit = new SharedCircuit(partyIndex, inputs, outputs);
-  }
-
-  /** Returns the name of the stored column that a leaf of a record expression reads. */
-  static String getStoredColumn(Input input) {
-    String name =
-        switch (input) {
-          case Input.ColumnValue(String column) -> column;
-          case Input.ColumnPresent(String column) -> column;
-          case Input.HasCode(String column, var _) -> column;
-          default -> throw new IllegalArgumentException("A record has no input " + input);
-        };
-    return name.equals(ColumnEncoding.PRINCIPAL_DIAGNOSIS.name()) ? "diagnoses" : name;
   }
 
   long getSentBitsPerRow() {
@@ -119,19 +113,32 @@ final class ColumnCircuit {
     }
   }
 
-  private BitVector compileInput(Input input) {
-    Placement placement = getPlacement(input);
-    return switch (input) {
-      case Input.ColumnValue _ ->
-          BitVector.generate(
-              placement.column().getWidth(), bit -> getWire(placement.getFirstPlane(0) + bit));
-      case Input.ColumnPresent _ -> BitVector.of(getWire(placement.presencePlane()));
-      default -> BitVector.of(requireNonNull(matchWires.get(input)));
-    };
+  /**
+   * A column with fewer levels than the query knows has fewer planes, and an absent one is null.
+   */
+  private BitVector compileInput(Input input, int width) {
+    if (input instanceof Input.HasCode) {
+      return BitVector.of(requireNonNull(matchWires.get(input)));
+    }
+    Placement placement = findPlacement(input).orElse(null);
+    if (placement == null) {
+      return BitVector.generate(width, _ -> Bit.ZERO);
+    }
+    return input instanceof Input.ColumnPresent
+        ? BitVector.of(getWire(placement.presencePlane()))
+        : BitVector.generate(
+            width,
+            bit ->
+                bit < placement.column().getWidth()
+                    ? getWire(placement.getFirstPlane(0) + bit)
+                    : Bit.ZERO);
   }
 
   private Bit compileMatch(Input.HasCode call) {
-    Placement placement = getPlacement(call);
+    Placement placement = findPlacement(call).orElse(null);
+    if (placement == null) {
+      return Bit.ZERO;
+    }
     boolean isPrincipal = call.column().equals(ColumnEncoding.PRINCIPAL_DIAGNOSIS.name());
     List<IntFunction<Bit>> slots =
         IntStream.range(0, isPrincipal ? 1 : placement.column().getSlotCount())
@@ -143,8 +150,8 @@ final class ColumnCircuit {
     return CodeListCircuit.hasCode(slots, format, call.patterns());
   }
 
-  private Placement getPlacement(Input input) {
-    return layout.findColumn(getStoredColumn(input)).orElseThrow();
+  private Optional<Placement> findPlacement(Input input) {
+    return layout.findColumn(ColumnEncoding.getStoredColumn(input));
   }
 
   private Bit getWire(int plane) {

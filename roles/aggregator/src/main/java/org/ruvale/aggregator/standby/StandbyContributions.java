@@ -80,7 +80,7 @@ public record StandbyContributions(
             new StandbyOffer(
                 site,
                 columns,
-                source.context.network().dictionary(),
+                source.context.network().dictionary().withEventTypes(),
                 shares,
                 source.store.getCodeMatches());
         offers.put(site, offer);

@@ -12,6 +12,7 @@ import org.ruvale.aggregator.standby.CodeMatchCache.Entry;
 import org.ruvale.engine.column.Column;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.expression.Input;
+import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.sharing.StandbyLayout;
 import org.ruvale.wire.ControlWatermark;
@@ -60,8 +61,7 @@ final class StandbyOffer {
             .map(Input.HasCode.class::cast)
             .toList();
     matches = calls.stream().map(call -> cache.getEntry(createKey(call))).toList();
-    if (inputs.stream()
-        .allMatch(input -> isStored(ColumnCircuit.getStoredColumn(input), dictionary))) {
+    if (columns.stream().allMatch(column -> areInputsStored(column.expression(), dictionary))) {
       shares
           .listCoverings(watermark.getRowCount())
           .forEach(chunks -> coveringsByDigest.put(computeDigest(chunks), chunks));
@@ -138,13 +138,26 @@ final class StandbyOffer {
     return common;
   }
 
-  /** Returns whether the site has shared the column as the query's dictionary defines it. */
-  private boolean isStored(String name, DataDictionary dictionary) {
-    Optional<String> stored =
-        layout.findColumn(name).map(placement -> placement.column().getDefinition());
-    return stored.isPresent()
-        && stored.equals(
-            ColumnEncoding.findColumn(dictionary, name).map(StandbyLayout::formatDefinition));
+  /**
+   * Returns whether the site has shared each input as the query defines it, or with fewer levels.
+   * An optional column that it has not shared is null in all its rows.
+   */
+  private boolean areInputsStored(RecordExpression expression, DataDictionary dictionary) {
+    return expression.listInputs().stream()
+        .map(ColumnEncoding::getStoredColumn)
+        .allMatch(name ->
+            layout
+                .findColumn(name)
+                .map(placement ->
+                    ColumnEncoding.findColumn(dictionary, name).stream()
+                        .flatMap(DataDictionary.Column::listEarlierDefinitions)
+                        .filter(column ->
+                            column.countLevels() == 0
+                                || column.countLevels()
+                                    <= expression.findLevelCount(name).orElse(Integer.MAX_VALUE))
+                        .map(StandbyLayout::formatDefinition)
+                        .anyMatch(placement.column().getDefinition()::equals))
+                .orElseGet(() -> DataDictionary.isOptional(name)));
   }
 
   private CodeMatchCache.Key createKey(Input.HasCode call) {

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.ruvale.config.Role;
 import org.ruvale.controlclient.BatchStates;
+import org.ruvale.controlclient.EventTypes;
 import org.ruvale.controlclient.Restores;
 import org.ruvale.security.Principal;
 import org.ruvale.wire.ControlRegister;
@@ -89,6 +90,7 @@ public final class Permissions {
   static boolean mayReadRegister(Principal caller, String key) {
     return mayWriteRegister(caller, key)
         || key.startsWith("network/")
+        || (caller.role() == Role.GATEWAY && key.equals(EventTypes.REGISTER_KEY))
         || (key.startsWith(Restores.PROJECT_PREFIX)
             && (caller.role() == Role.AGGREGATOR || caller.role() == Role.GATEWAY))
         || (caller.role() == Role.SHUFFLER && key.startsWith(SITES_PREFIX))

@@ -226,9 +226,7 @@ public final class QueryRunner {
         query.getProject(),
         QueryId.fromQuery(query),
         compiled.canonicalText(),
-        AdmittedPlans.fromQuery(query).toBuilder()
-            .addAllDictionaryDigests(context.network().dictionary().listColumnDigests())
-            .build(),
+        AdmittedPlans.fromQuery(query),
         EpochNumber.fromQuery(query),
         getWeight(compiled),
         Instant.ofEpochMilli(query.getSubmittedAtMillis()),

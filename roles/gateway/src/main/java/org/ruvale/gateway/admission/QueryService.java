@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.ruvale.admission.AdmittedPlans;
 import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.NetworkState;
 import org.ruvale.controlclient.QueryId;
 import org.ruvale.controlclient.QueryStates;
 import org.ruvale.error.ErrorCode;
@@ -39,10 +40,16 @@ public record QueryService(
   private static final Backoff POLL_BACKOFF =
       new Backoff(Duration.ofMillis(20), Duration.ofMillis(250));
 
+  /** Returns the settings under which a new query is compiled. */
+  public QuerySettings getQuerySettings() {
+    return AdmittedPlans.getQuerySettings(
+        context.network(), ledger.control().findState().orElse(NetworkState.EMPTY));
+  }
+
   /** Admits a query, or finds it in the ledger, and waits for it. */
   public ControlResponse submitQuery(Submission submission, Duration wait) {
     long waitEndNanos = context.ticker().read() + wait.toNanos();
-    QuerySettings settings = AdmittedPlans.getQuerySettings(context.network());
+    QuerySettings settings = getQuerySettings();
     CompiledQuery compiled;
     try {
       compiled = new QueryCompiler(settings).compile(submission.document(), submission.pricing());
@@ -70,7 +77,7 @@ public record QueryService(
 
   /** Returns the report of a dry run, which changes nothing in the ledger. */
   public ObjectNode previewQuery(Submission submission) {
-    QuerySettings settings = AdmittedPlans.getQuerySettings(context.network());
+    QuerySettings settings = getQuerySettings();
     try {
       CompiledQuery compiled =
           new QueryCompiler(settings).compile(submission.document(), submission.pricing());

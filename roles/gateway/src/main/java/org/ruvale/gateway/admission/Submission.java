@@ -55,6 +55,7 @@ public record Submission(
         .setText(compiled.canonicalText())
         .setCost(Budget.fromCost(compiled.cost()).toMessage())
         .addAllSites(compiled.plan().sites())
+        .addAllDictionaryDigests(settings.dictionary().listColumnDigests())
         .setSiteCount(settings.sites().size())
         .setMinCellSize(settings.minCellSize());
     return request

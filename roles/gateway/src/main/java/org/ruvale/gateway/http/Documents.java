@@ -56,7 +56,7 @@ final class Documents {
     return document;
   }
 
-  static ObjectNode describeSchema(NetworkConfig network) {
+  static ObjectNode describeSchema(NetworkConfig network, DataDictionary dictionary) {
     ObjectNode document =
         createObject()
             .putPOJO("sites", network.sites())
@@ -64,13 +64,13 @@ final class Documents {
             .put("query_delta", network.privacy().queryDelta())
             .put("min_cell_size", network.privacy().minCellSize());
     ArrayNode columns = document.putArray("columns");
-    network.dictionary().columns().forEach(column -> columns.add(describeColumn(column, false)));
+    dictionary.columns().forEach(column -> columns.add(describeColumn(column, false)));
     columns
         .add(describeColumn(DataDictionary.Column.ofNumber("age", "0", "90"), true))
         .add(
             describeColumn(
                 DataDictionary.Column.ofCodes(
-                    "principal_diagnosis", network.dictionary().getCodeSystem("diagnoses")),
+                    "principal_diagnosis", dictionary.getCodeSystem("diagnoses")),
                 true))
         .add(describeColumn(DataDictionary.Column.ofCategory("site", network.sites()), true));
     return document;

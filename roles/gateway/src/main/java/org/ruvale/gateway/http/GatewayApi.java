@@ -84,7 +84,9 @@ public final class GatewayApi {
         PROJECT_PATH, serveDocument((_, project) -> AuditEntries.describeProject(project)));
     config.routes.get("/v1/epochs", serveDocument((_, project) -> listEpochs(project)));
     config.routes.get(
-        "/v1/schema", serveDocument((_, _) -> Documents.describeSchema(context.network())));
+        "/v1/schema",
+        serveDocument((_, _) ->
+            Documents.describeSchema(context.network(), queries.getQuerySettings().dictionary())));
     config.routes.get("/v1/status", serveDocument((_, _) -> status.describeStatus()));
     config.routes.get("/v1/ping", http -> http.status(HttpStatus.NO_CONTENT));
     config.routes.head("/v1/ping", http -> http.status(HttpStatus.NO_CONTENT));
@@ -136,8 +138,7 @@ public final class GatewayApi {
     Pricing pricing = AdmittedPlans.getPricing(projects.authenticateCredential(credential));
     String text = Requests.readQueryText(http);
     if (Requests.readFlag(http, "dummy_data")) {
-      dummyDataQueries.answerQuery(
-          http, text, AdmittedPlans.getQuerySettings(context.network()), pricing);
+      dummyDataQueries.answerQuery(http, text, queries.getQuerySettings(), pricing);
       return;
     }
     Requests.checkParameters(
@@ -156,7 +157,7 @@ public final class GatewayApi {
     if (Requests.readFlag(http, "dry_run")) {
       ObjectNode report = queries.previewQuery(submission);
       if (assumed != null) {
-        var compiler = new QueryCompiler(AdmittedPlans.getQuerySettings(context.network()));
+        var compiler = new QueryCompiler(queries.getQuerySettings());
         report.set(
             "predictions",
             predictions.predictReleases(

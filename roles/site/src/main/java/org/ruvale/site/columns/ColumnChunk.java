@@ -3,7 +3,9 @@ package org.ruvale.site.columns;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
+import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.expression.Input;
+import org.ruvale.query.schema.DataDictionary;
 
 /** The clinical and derived columns of up to {@code ColumnSharing.CHUNK_ROWS} consecutive rows. */
 public final class ColumnChunk {
@@ -22,9 +24,16 @@ public final class ColumnChunk {
 
   /**
    * Returns the bit planes of a leaf of a record expression, least significant first. The caller
-   * must not modify them, and must ignore the bits past its watermark.
+   * must not modify them, and must ignore the bits past its watermark. An optional column without a
+   * value has no planes.
    */
   public long[][] readInput(Input input) {
+    String name = ColumnEncoding.getStoredColumn(input);
+    if (DataDictionary.isOptional(name)
+        && !valueColumns.containsKey(name)
+        && !codeColumns.containsKey(name)) {
+      return new long[0][];
+    }
     return switch (input) {
       case Input.ColumnValue(String column) -> getValues(column).getPlanes();
       case Input.ColumnPresent(String column) ->

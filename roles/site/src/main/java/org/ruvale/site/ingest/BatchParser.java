@@ -75,6 +75,7 @@ final class BatchParser {
     sortedRows.sortRows();
     return new ParsedBatch(
         schema,
+        statistics.selectColumns(schema.dictionary()),
         header.getFileColumn(Header.RECORD_ID),
         sortedRows,
         quality.withNotes(FrequentIdentifiers.listNotes(sortedRows, schema)));

@@ -4,9 +4,12 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.site.input.InputError;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.site.segment.QualitySummary;
@@ -24,6 +27,8 @@ final class BatchStatistics {
   long rowCount;
   long withdrawalCount;
   long ageCount;
+  long maxRecordType;
+  final Set<String> columnsWithValues = new HashSet<>();
 
   private final List<InputError> errors = new ArrayList<>();
   private long errorCount;
@@ -59,6 +64,8 @@ final class BatchStatistics {
     rowCount += other.rowCount;
     withdrawalCount += other.withdrawalCount;
     ageCount += other.ageCount;
+    maxRecordType = Math.max(maxRecordType, other.maxRecordType);
+    columnsWithValues.addAll(other.columnsWithValues);
     birthDates.addAll(other.birthDates);
     sexes.addAll(other.sexes);
     other.errors.forEach(this::addError);
@@ -90,5 +97,11 @@ final class BatchStatistics {
     Map<String, Long> counts = new TreeMap<>();
     names.forEachEntry((name, count) -> counts.put(name, (long) count));
     return counts;
+  }
+
+  /** Returns {@code dictionary} with the event types and optional columns that the rows use. */
+  DataDictionary selectColumns(DataDictionary dictionary) {
+    int levelCount = dictionary.findColumn(DataDictionary.RECORD_TYPE).orElseThrow().countLevels();
+    return dictionary.selectUsedColumns(maxRecordType >= levelCount, columnsWithValues);
   }
 }

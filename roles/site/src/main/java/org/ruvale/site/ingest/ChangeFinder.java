@@ -10,6 +10,9 @@ import org.ruvale.controlclient.BatchState;
 import org.ruvale.controlclient.BatchStates;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.EpochSchedule;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.error.RefusedException;
+import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.wire.ControlBatch;
@@ -60,6 +63,7 @@ final class ChangeFinder {
   }
 
   ChangeSet findChanges(ParsedBatch batch, long endRow, List<Long> deferredSequences) {
+    checkColumnsAreKnown(batch, endRow);
     recordLimit.checkRows(batch.rows(), endRow);
     return new ChangeSet(
         batch,
@@ -81,6 +85,7 @@ final class ChangeFinder {
     if (endRow <= comparedRowCount) {
       return false;
     }
+    checkColumnsAreKnown(batch, endRow);
     if (hasRecordOf(batch, comparedRowCount, endRow)) {
       return true;
     }
@@ -88,6 +93,20 @@ final class ChangeFinder {
     return !changes
         .getDefaultBirthDates()
         .hasSameEffect(birthDates.findDefaultDates(batch, endRow));
+  }
+
+  /** Without a column of the last batch, an upload could not compare or copy its rows. */
+  private void checkColumnsAreKnown(ParsedBatch batch, long endRow) {
+    if (endRow > 0) {
+      for (Column column : log.getBatchOfRow(endRow - 1).segment().getClinicalColumns()) {
+        if (batch.schema().dictionary().findColumn(column.name()).isEmpty()) {
+          throw new RefusedException(
+              ErrorCode.UNAVAILABLE,
+              "The site has stored the column %s, which this replica's network description lacks"
+                  .formatted(column.name()));
+        }
+      }
+    }
   }
 
   /** Returns the ids of the batches in a range of rows whose files changed a record of a file. */

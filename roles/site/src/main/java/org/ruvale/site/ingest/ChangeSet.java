@@ -329,7 +329,7 @@ final class ChangeSet {
                     Stream.of(RowGroup.IDENTITY_SUMMARY),
                     Stream.of(RowGroup.AGE_CORRECTION).filter(_ -> hasCorrections()))
                 .toList(),
-            batch.schema().dictionary().columns(),
+            batch.usedColumns().columns(),
             summarizeQuality(),
             countChanges(),
             defaultBirthDates.listSharedIdentities()));
@@ -401,5 +401,9 @@ final class ChangeSet {
 
   private boolean hasCorrections() {
     return !defaultBirthDates.getCorrections().isEmpty() || !restatedRows.isEmpty();
+  }
+
+  boolean usesEventTypes() {
+    return batch.usesEventTypes();
   }
 }

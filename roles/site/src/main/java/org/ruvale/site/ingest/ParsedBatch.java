@@ -1,11 +1,24 @@
 package org.ruvale.site.ingest;
 
+import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.site.segment.QualitySummary;
 
 /**
  * A valid file, before it is compared with the site's records.
  *
+ * @param usedColumns the definitions that its segment declares
  * @param recordIdColumn the file's name for {@code record_id}
  */
 record ParsedBatch(
-    RecordSchema schema, String recordIdColumn, SortedRows rows, QualitySummary quality) {}
+    RecordSchema schema,
+    DataDictionary usedColumns,
+    String recordIdColumn,
+    SortedRows rows,
+    QualitySummary quality) {
+  /** Returns whether it has a {@code record_type} that the network description does not list. */
+  boolean usesEventTypes() {
+    return !usedColumns
+        .findColumn(DataDictionary.RECORD_TYPE)
+        .equals(schema.dictionary().findColumn(DataDictionary.RECORD_TYPE));
+  }
+}

@@ -6,6 +6,7 @@ import static org.ruvale.error.ErrorCode.UNAVAILABLE;
 import java.io.IOException;
 import java.time.Duration;
 import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.EventTypes;
 import org.ruvale.controlclient.Restores;
 import org.ruvale.error.RefusedException;
 import org.ruvale.node.Failpoints;
@@ -55,6 +56,9 @@ record Replica(
   }
 
   StoredFile storeSegment(ChangeSet changes) throws IOException, InterruptedException {
+    if (changes.usesEventTypes()) {
+      EventTypes.markUsed(control);
+    }
     log.prepareUpload();
     StoredFile file;
     try (FileOutput segment = store.getLocalStore().create(Segment.FORMAT)) {

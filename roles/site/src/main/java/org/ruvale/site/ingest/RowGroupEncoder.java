@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.encoding.DataQualityFlag;
 import org.ruvale.encoding.IdentitySummary;
 import org.ruvale.query.expression.ColumnEncoding;
+import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.query.schema.DataDictionary.Kind;
 import org.ruvale.site.input.CsvSource;
@@ -63,6 +64,10 @@ final class RowGroupEncoder {
   private final int startDateIndex;
   private final int endDateIndex;
   private final int sexIndex;
+  private final int recordTypeIndex;
+
+  /** Whether a row so far has a value in each of the clinical columns. */
+  private final boolean[] hasValues;
 
   /** The current row's cells, without surrounding white space. */
   private final String[] texts;
@@ -127,7 +132,7 @@ final class RowGroupEncoder {
         identifiers.stream()
             .map(name -> findColumn(name, text -> CellParser.parseIdentifier(name, text), ""))
             .toList();
-    for (Column column : schema.dictionary().columns()) {
+    for (Column column : schema.dictionary().withEventTypes().columns()) {
       CellType type = getCellType(cellTypes, column.name());
       clinicalColumns.add(
           column.kind() == Kind.CODES
@@ -140,6 +145,8 @@ final class RowGroupEncoder {
     startDateIndex = clinicalNames.indexOf("start_date");
     endDateIndex = clinicalNames.indexOf("end_date");
     sexIndex = clinicalNames.indexOf("sex");
+    recordTypeIndex = clinicalNames.indexOf(DataDictionary.RECORD_TYPE);
+    hasValues = new boolean[clinicalNames.size()];
     texts = new String[header.row().cells().size()];
     emptyCellCounts = new int[header.row().cells().size()];
   }
@@ -161,6 +168,11 @@ final class RowGroupEncoder {
       }
     }
     statistics.rowCount = rows.getRowCount();
+    for (int index = 0; index < hasValues.length; index++) {
+      if (hasValues[index]) {
+        statistics.columnsWithValues.add(clinicalColumns.get(index).name());
+      }
+    }
     for (String column : schema.listColumnNames()) {
       int index = header.getCellIndex(column);
       if (index >= 0 && !column.equals(RowGroup.DELETED)) {
@@ -298,10 +310,13 @@ final class RowGroupEncoder {
       Object value = parseCell(row, clinicalColumns.get(index));
       if (value instanceof Long number) {
         values[index] = number;
+        hasValues[index] |= number != RowGroup.NULL;
       } else {
         codes[index] = (String) value;
+        hasValues[index] |= !value.equals("");
       }
     }
+    statistics.maxRecordType = Math.max(statistics.maxRecordType, values[recordTypeIndex]);
     if (values[sexIndex] != RowGroup.NULL) {
       statistics.sexes.addReadable();
     } else if (!parseCell(row, unknownSexColumn)) {

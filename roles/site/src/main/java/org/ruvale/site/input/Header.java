@@ -5,12 +5,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.ruvale.query.schema.DataDictionary;
 
 /**
  * Which cell of a row holds each of the network's columns. Names match whatever their letter case,
@@ -156,6 +156,6 @@ public record Header(
 
   /** Returns what counts of a name in a header: its letters, in lower case, and its digits. */
   public static String normalizeName(String name) {
-    return name.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]", "");
+    return DataDictionary.normalizeName(name);
   }
 }

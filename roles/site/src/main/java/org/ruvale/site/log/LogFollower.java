@@ -12,8 +12,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.EventTypes;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.error.RefusedException;
+import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.site.columns.ColumnStore;
 import org.ruvale.wire.ControlBatch;
 
@@ -33,6 +35,7 @@ public final class LogFollower {
   private final Monitor progress = new Monitor();
   private volatile boolean hasRecovered;
   private volatile @Nullable ControlBatch missingBatch;
+  private final StoredColumns storedColumns = new StoredColumns();
   private @Nullable ColumnStore store;
   private volatile ColumnStore.@Nullable Snapshot columns;
 
@@ -82,6 +85,10 @@ public final class LogFollower {
       }
     }
     updateColumns();
+    // An upload marks them before its commit; this repeats that after a restore of control.
+    if (storedColumns.hasEventTypes(network.get().dictionary())) {
+      EventTypes.markUsed(control);
+    }
   }
 
   /**
@@ -133,14 +140,16 @@ public final class LogFollower {
   private void updateColumns() {
     NetworkConfig config = network.get();
     ColumnStore current = store;
+    storedColumns.addBatches(
+        log.listBatches(current == null ? 0 : current.getRowCount(), log.getRowCount()));
+    DataDictionary dictionary = storedColumns.selectColumns(config.dictionary());
     boolean isNew =
         current == null
-            || !current.getDictionary().equals(config.dictionary())
+            || !current.getDictionary().equals(dictionary)
             || current.getDiscardedRowCount() != log.getDiscardedRowCount();
     if (current == null || isNew) {
       current =
-          new ColumnStore(
-              config.dictionary(), config.getSitePosition(site), log.getDiscardedRowCount());
+          new ColumnStore(dictionary, config.getSitePosition(site), log.getDiscardedRowCount());
     }
     List<RowGroupReference> rowGroups =
         log.listAllRowGroups(current.getRowCount(), log.getRowCount()).toList();

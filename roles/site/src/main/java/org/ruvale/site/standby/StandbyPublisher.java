@@ -99,7 +99,7 @@ public final class StandbyPublisher {
   public StandbyLayout getActiveLayout() {
     return new StandbyLayout(
         StandbySites.findState(control.getState(), site)
-            .map(StandbyState::getColumnsList)
+            .map(state -> settings.addOptionalColumns(state.getColumnsList()))
             .orElse(List.of()));
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.expression.CodeListCircuit;
 import org.ruvale.query.expression.ColumnEncoding;
@@ -67,6 +68,17 @@ public record StandbySettings(
         layout.getPlaneCount(),
         MAX_PLANE_COUNT);
     return layout;
+  }
+
+  /** Adds the columns that the shares gain with the first value, whose codes must fit too. */
+  List<StandbyColumn> addOptionalColumns(List<StandbyColumn> columns) {
+    return Stream.concat(
+            columns.stream(),
+            DataDictionary.OPTIONAL_COLUMNS.stream()
+                .filter(
+                    column -> columns.stream().noneMatch(x -> x.getName().equals(column.name())))
+                .map(column -> describeColumn(column, 0)))
+        .toList();
   }
 
   private StandbyColumn describeColumn(Column column, long discardedRowCount) {
