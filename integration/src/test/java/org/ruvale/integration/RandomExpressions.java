@@ -41,6 +41,16 @@ record RandomExpressions(
         recordLevel);
   }
 
+  /** Returns a generator that also has the leaves {@code moreNames}. */
+  RandomExpressions withNames(Map<ValueType, List<String>> moreNames) {
+    return new RandomExpressions(
+        random,
+        Maps.toMap(
+            names.keySet(),
+            type -> Stream.concat(names.get(type).stream(), moreNames.getOrDefault(type, List.of()).stream()).toList()),
+        recordLevel);
+  }
+
   String createExpression(ValueType type, int depth) {
     if (depth == 0) {
       return createLeaf(type);
@@ -171,6 +181,9 @@ record RandomExpressions(
   private String createCategoryTest() {
     String column = createLeaf(ValueType.TEXT);
     List<String> levels = LEVELS.get(column.replace("index.", ""));
+    if (levels == null) {
+      return "(" + column + " IS NULL)";
+    }
     String level = levels.get(random.nextInt(levels.size()));
     return "("
         + column

@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import java.util.stream.Stream;
 import static org.ruvale.integration.RandomExpressions.ValueType.BOOLEAN;
 import static org.ruvale.integration.RandomExpressions.ValueType.DATE;
 import static org.ruvale.integration.RandomExpressions.ValueType.DECIMAL;
@@ -26,6 +27,12 @@ final class RandomQueries {
   private final boolean hasIndex;
   private final boolean usesEpisodes;
   private final String indexSource;
+  private final boolean composesVariables;
+
+  /** The fields {@code periods} and a date {@code index}, if any. */
+  private String calendarFields = "";
+
+  private final List<String> anchors = new ArrayList<>();
 
   RandomQueries(long seed) {
     this(seed, false);
@@ -33,23 +40,78 @@ final class RandomQueries {
 
   /** With {@code usesEpisodes}, the query also has references to the index record. */
   RandomQueries(long seed, boolean usesEpisodes) {
+    this(seed, usesEpisodes, false);
+  }
+
+  /** With {@code composesVariables}, variables name each other, periods, an index date and ages. */
+  RandomQueries(long seed, boolean usesEpisodes, boolean composesVariables) {
+    this.composesVariables = composesVariables;
     this.seed = seed;
     this.usesEpisodes = usesEpisodes;
     random = new SplittableRandom(seed);
     records = new RandomExpressions(random, RandomExpressions.COLUMNS, true);
-    hasIndex = random.nextInt(4) > 0;
+    hasIndex = random.nextInt(composesVariables ? 2 : 4) > 0;
     indexSource = createSource();
     RandomExpressions rows = usesEpisodes && hasIndex ? records.withIndexColumns() : records;
     Map<ValueType, List<String>> names = new EnumMap<>(ValueType.class);
-    for (ValueType type : ValueType.values()) {
+    List<String> dates = composesVariables ? createCalendar() : List.of();
+    anchors.addAll(dates);
+    // Dates come first, so that the other variables can be anchored on them.
+    for (ValueType type : composesVariables ? List.of(DATE, BOOLEAN, INTEGER, DECIMAL, TEXT) : List.of(ValueType.values())) {
       names.put(type, new ArrayList<>());
       for (int index = 0; index < 2; index++) {
         String name = "v" + variables.size();
-        variables.put(name, createVariable(type, rows));
+        variables.put(name, createVariable(type, composesVariables ? rows.withNames(names).withNames(Map.of(DATE, dates, INTEGER, listAges())) : rows));
         names.get(type).add(name);
+        if (composesVariables && type == DATE) {
+          anchors.add(name);
+        }
       }
     }
-    persons = new RandomExpressions(random, names, false);
+    persons = new RandomExpressions(random, names, false).withNames(Map.of(DATE, dates));
+  }
+
+  /** Sets {@link #calendarFields}, and returns the names of their dates. */
+  private List<String> createCalendar() {
+    List<String> dates = new ArrayList<>();
+    if (random.nextInt(3) > 0) {
+      calendarFields +=
+          "periods: {every: %s}\n"
+              .formatted(
+                  records.pickText(
+                      "month, from: 2024-11-01, count: 4",
+                      "month, from: 2024-10-31, count: 5",
+                      "week, from: 2024-12-04, count: 3",
+                      "day, from: 2024-12-10, count: 2",
+                      "quarter, from: 2024-10-01, count: 1",
+                      "year, from: 2024-01-01, count: 2"));
+      dates.addAll(List.of("period.start_date", "period.end_date"));
+    }
+    if (!hasIndex && random.nextBoolean()) {
+      calendarFields += "index: {date: 2024-12-21}\n";
+      dates.add("index.date");
+    }
+    return dates;
+  }
+
+  private boolean hasPeriods() {
+    return calendarFields.contains("periods");
+  }
+
+  private List<String> listAges() {
+    return Stream.concat(anchors.stream(), Stream.of("'2025-01-01'", "referral_date")).map("age_on(%s)"::formatted).toList();
+  }
+
+  /** Removes the variables that neither {@code usage} nor another used variable names. */
+  private void removeUnusedVariables(String usage) {
+    String references = usage;
+    for (String name : List.copyOf(variables.keySet()).reversed()) {
+      if (Pattern.compile("\\b" + name + "\\b").matcher(references).find()) {
+        references += variables.get(name);
+      } else {
+        variables.remove(name);
+      }
+    }
   }
 
   String createQuery(String epsilon) {
@@ -81,12 +143,12 @@ final class RandomQueries {
           "index: {select: %s%s}\n"
               .formatted(
                   records.pickText(
-                      "first", "first", "last", "last", "all, limit: 1", "all, limit: 3"),
+                      "first", "first", "last", "last", "all, limit: 1", "all, limit: 3")
+                  .replaceFirst("all.*", hasPeriods() ? "first" : "$0"),
                   createWhere(records) + indexSource));
     }
-    variables
-        .keySet()
-        .removeIf(name -> !Pattern.compile("\\b" + name + "\\b").matcher(usage).find());
+    query.append(calendarFields);
+ removeUnusedVariables(usage.toString());
     query.append(variables.isEmpty() ? "" : "variables:\n");
     variables.forEach((name, definition) -> query.append("  " + name + ": " + definition + "\n"));
     query.append(
@@ -111,7 +173,7 @@ final class RandomQueries {
                   "exists", "exists", "exists", "first" + value, "last" + value, "max" + value);
           case INTEGER ->
               records.pickText(
-                  "count",
+                  composesVariables ? "min_span, count: " + random.nextInt(2, 5) : "count",
                   "count" + value,
                   "sum" + value,
                   "min" + value,
@@ -124,7 +186,7 @@ final class RandomQueries {
     String window =
         ", window: {anchor: %s, %s}"
             .formatted(
-                records.pickText("start_date", "end_date"),
+                createAnchor(),
                 records.pickText(
                     "from: 1, to: 30",
                     "from: 0, to: 0",
@@ -138,10 +200,18 @@ final class RandomQueries {
         + aggregate
         + source
         + createWhere(rows)
-        + (hasIndex && random.nextBoolean() ? window : "")
+        + (hasPeriods() && random.nextInt(4) == 0 ? ", window: period" : (hasIndex || !anchors.isEmpty()) && random.nextBoolean() ? window : "")
         + (hasIndex && source.equals(indexSource) && random.nextInt(4) == 0
             ? ", exclude_index: true}"
             : "}");
+  }
+
+  private String createAnchor() {
+    List<String> candidates = new ArrayList<>(anchors);
+    if (hasIndex || candidates.isEmpty() || candidates.contains("index.date")) {
+      candidates.addAll(List.of("start_date", "end_date"));
+    }
+    return records.pickText(candidates.toArray(String[]::new));
   }
 
   private String createSource() {

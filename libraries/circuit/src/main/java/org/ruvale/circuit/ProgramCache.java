@@ -42,8 +42,7 @@ final class ProgramCache {
   private ProgramCache() {}
 
   static Programs getPrograms(Plan plan, int partyIndex) {
-    UnitFields fields = new UnitFields(plan.tabulation());
-    RecordProgram records = new RecordProgram(plan, fields, partyIndex);
+    RecordProgram records = new RecordProgram(plan, partyIndex);
     Optional<List<Expression>> conditions =
         Optional.ofNullable(plan.selection()).map(Plan.Selection::conditions);
     Structure structure =
@@ -64,6 +63,6 @@ final class ProgramCache {
                 new Programs(
                     conditions.map(x -> new SelectionProgram(plan, x, partyIndex)),
                     records,
-                    new TallyProgram(plan.tabulation(), fields, partyIndex)));
+                    new TallyProgram(plan.tabulation(), partyIndex)));
   }
 }

@@ -54,7 +54,7 @@ class EpisodeCircuitTest {
 
     long[] expected = ReferenceEvaluator.computeTotals(plan, buckets);
     assertThat(Arrays.stream(expected).filter(total -> total != 0)).hasSizeGreaterThan(8);
-    assertThat(computeTotals(plan, buckets)).isEqualTo(expected);
+    assertThat(TestRuns.computeCompactedTotals(plan, buckets, ShuffleStage.RECORDS)).isEqualTo(expected);
   }
 
   @Test
@@ -93,29 +93,6 @@ class EpisodeCircuitTest {
       values.put("end_date", Math.min(maxDay, start + duration));
     }
     return new PlaintextRecord(values, Map.of());
-  }
-
-  /** Every chunk is compacted, so that the circuits see secret slots and only selected persons. */
-  private static long[] computeTotals(Plan plan, List<TestBucket> buckets) {
-    List<long[]> shares =
-        new InMemoryNetwork()
-            .runParties(party -> {
-              QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());
-              List<Chunk> chunks =
-                  buckets.stream().map(x -> x.createChunk(plan, party.getIndex(), 1)).toList();
-              var route = new Route(null, ShuffleStage.RECORDS);
-              List<ChunkJob> jobs =
-                  TestRuns.planJobs(
-                      party,
-                      circuit,
-                      chunks,
-                      (chunk, capacity) -> new ChunkJob(chunk, route, capacity, 1));
-              return SumChecksum.removeChecksum(
-                  circuit.finishTotals(party, circuit.evaluateJobs(party, jobs, 0).totals()));
-            });
-    return IntStream.range(0, shares.getFirst().length)
-        .mapToLong(index -> shares.stream().mapToLong(share -> share[index]).sum())
-        .toArray();
   }
 
   private static Plan compilePlan(String episodes, String index) {

@@ -141,7 +141,7 @@ class QueryCircuitTest {
   @ValueSource(ints = {1, 3})
   void histogramsThatAreSortedEqualTheReference(int limit) {
     var others =
-        new Plan.Variable(Plan.Aggregate.COUNT, TRUE, true, TRUE, TRUE, new Interval(0, 1_000));
+        new Plan.Variable(Plan.Aggregate.COUNT, TRUE, true, TRUE, TRUE, new Interval(0, 1_000), 0);
     Expression count = input(new Input.VariableValue(0), others.range());
     List<Tabulation.Factor> bins =
         List.of(

@@ -32,6 +32,8 @@ import org.ruvale.query.plan.Tabulation.Tally;
 
 /** Generates plans that use every construct of {@link Plan}, over one fixed set of columns. */
 final class TestPlans {
+ private static final int SPAN_COUNT = 3;
+
   /** Start date, end date, two flags, a signed number, a wide number and a category. */
   static final List<Interval> RANGES =
       List.of(
@@ -111,8 +113,8 @@ final class TestPlans {
     if (plan.index() == null) {
       Expression exists = input(new Input.VariableValue(variables.size()), Interval.BOOLEAN);
       variables.add(
-          new Plan.Variable(Aggregate.EXISTS, condition, false, TRUE, FALSE, Interval.BOOLEAN));
-      tabulation = tabulation.withFilter(and(tabulation.filter(), exists));
+          new Plan.Variable(Aggregate.EXISTS, condition, false, TRUE, FALSE, Interval.BOOLEAN, 0));
+      tabulation = tabulation.mapFilters(filter -> and(filter, exists));
     }
     return new Plan(
         plan.digest(),
@@ -175,6 +177,11 @@ final class TestPlans {
           case SUM ->
               declare(
                   aggregate, filter, excludesIndex, value, value.getRange().multiply(recordCounts));
+          case MIN_SPAN -> {
+            Expression count = declare(Aggregate.COUNT, filter, excludesIndex, TRUE, recordCounts);
+            Interval spans = new Interval(0, value.getRange().max() - value.getRange().min());
+            yield select(less(count, constant(SPAN_COUNT)), FALSE, declare(aggregate, filter, excludesIndex, value, spans));
+          }
           case MIN, MAX, FIRST, LAST ->
               select(
                   exists,
@@ -191,7 +198,7 @@ final class TestPlans {
       Interval range) {
     Expression orderKey =
         aggregate == Aggregate.FIRST || aggregate == Aggregate.LAST ? START : FALSE;
-    variables.add(new Plan.Variable(aggregate, filter, excludesIndex, value, orderKey, range));
+    variables.add(new Plan.Variable(aggregate, filter, excludesIndex, value, orderKey, range, aggregate == Aggregate.MIN_SPAN ? SPAN_COUNT : 0));
     return input(new Input.VariableValue(variables.size() - 1), range);
   }
 

@@ -1,5 +1,11 @@
 package org.ruvale.circuit;
 
+import org.ruvale.query.plan.Plan;
+import org.ruvale.mpc.party.InMemoryNetwork;
+import org.ruvale.mpc.check.SumChecksum;
+import org.ruvale.circuit.compact.Route.ShuffleStage;
+import org.ruvale.circuit.compact.Route;
+import java.util.stream.IntStream;
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
@@ -45,4 +51,27 @@ final class TestRuns {
     }
     return jobs;
   }
+
+  /** Every chunk is compacted, so that the circuits see secret slots and only selected persons. */
+  static long[] computeCompactedTotals(Plan plan, List<TestBucket> buckets, ShuffleStage stage) {
+    List<long[]> shares =
+        new InMemoryNetwork()
+            .runParties(party -> {
+              QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());
+              List<Chunk> chunks =
+                  buckets.stream().map(x -> x.createChunk(plan, party.getIndex(), 1)).toList();
+              var route = new Route(null, stage);
+              List<ChunkJob> jobs =
+                  plan.selection() == null ? planDenseJobs(party, circuit, chunks) : planJobs(party,
+                      circuit,
+                      chunks,
+                      (chunk, capacity) -> new ChunkJob(chunk, route, capacity, 1));
+              return SumChecksum.removeChecksum(
+                  circuit.finishTotals(party, circuit.evaluateJobs(party, jobs, 0).totals()));
+            });
+    return IntStream.range(0, shares.getFirst().length)
+        .mapToLong(index -> shares.stream().mapToLong(share -> share[index]).sum())
+        .toArray();
+  }
+
 }

@@ -92,10 +92,12 @@ public final class DummyData {
       codes.put(ColumnEncoding.PRINCIPAL_DIAGNOSIS.name(), diagnoses.subList(0, 1));
     }
     values.put(ColumnEncoding.SITE.name(), (long) record.siteIndex());
-    ColumnEncoding.computeAge(
-            LocalDate.parse(record.truth().identifiers().birthDate()),
-            record.encounter().startDate())
-        .ifPresent(age -> values.put(ColumnEncoding.AGE.name(), (long) age));
+    LocalDate birthDate = LocalDate.parse(record.truth().identifiers().birthDate());
+    ColumnEncoding.computeAge(birthDate, record.encounter().startDate())
+        .ifPresent(age -> {
+          values.put(ColumnEncoding.AGE.name(), (long) age);
+          values.put(ColumnEncoding.BIRTH_MONTH.name(), ColumnEncoding.computeBirthMonth(birthDate));
+        });
     return new PlaintextRecord(values, codes);
   }
 }

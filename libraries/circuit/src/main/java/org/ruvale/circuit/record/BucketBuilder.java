@@ -1,5 +1,6 @@
 package org.ruvale.circuit.record;
 
+import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -71,11 +72,11 @@ final class BucketBuilder {
     var parameter = new Selection(slotCount, Bit.input(slotCount), Bit.input());
     List<Bit> unit = buildUnit(parameter, parameter.exists());
     return BucketCircuit.compileUnits(
-        partyIndex, wires, program.fields, parameter, selections, unit);
+        partyIndex, wires, program.parts.getFirst(), parameter, selections, unit);
   }
 
   private List<Bit> buildUnit(@Nullable Selection index, Bit exists) {
-    return program.fields.flattenUnit(new UnitBuilder(index).buildUnit(exists));
+    return new UnitBuilder(index).buildUnit(exists);
   }
 
   private Selection selectRecord(Bit candidates, Expression orderKey, boolean selectsLast) {
@@ -114,7 +115,7 @@ final class BucketBuilder {
     private record Filter(Expression expression, boolean excludesIndex) {}
 
     private final @Nullable Selection index;
-    private final ExpressionCompiler pairs = wires.createCompiler(this::selectIndexValue);
+    private final ExpressionCompiler pairs = wires.createCompiler(this::selectIndexValue, this::getVariable);
     private final Map<Filter, Bit> filters = new HashMap<>();
     private final IdentityHashMap<Bit, Bit> existenceByFilter = new IdentityHashMap<>();
     private final Map<Integer, BitVector> variables = new HashMap<>();
@@ -123,30 +124,36 @@ final class BucketBuilder {
       this.index = index;
     }
 
-    UnitFields.Unit buildUnit(Bit exists) {
+    /** Returns the unit's planes for each part of the tabulation. */
+    List<Bit> buildUnit(Bit exists) {
+      // Another aggregate may show for free whether its filter passes any record.
       List<Plan.Variable> definitions = program.plan.variables();
-      for (boolean isExistsPass : new boolean[] {false, true}) {
-        for (int variable = 0; variable < definitions.size(); variable++) {
-          if ((definitions.get(variable).aggregate() == Plan.Aggregate.EXISTS) == isExistsPass) {
-            variables.put(variable, buildVariable(definitions.get(variable)));
-          }
+      for (int variable = 0; variable < definitions.size(); variable++) {
+        if (definitions.get(variable).aggregate() != Plan.Aggregate.EXISTS) {
+          var _ = getVariable(variable);
         }
       }
-      ExpressionCompiler persons =
-          new ExpressionCompiler(
-              input ->
-                  input instanceof Input.IndexValue value
-                      ? selectIndexValue(value.index())
-                      : requireNonNull(variables.get(((Input.VariableValue) input).index())),
-              wires.goal);
-      Bit passes = persons.compileCondition(program.plan.tabulation().filter());
-      Bit isCounted = exists.and(wires.live).and(passes);
-      return new UnitFields.Unit(isCounted, buildFields(persons, isCounted));
+      Bit isUnit = exists.and(wires.live);
+      List<Bit> planes = new ArrayList<>();
+      for (UnitFields part : program.parts) {
+        Bit isCounted = isUnit.and(pairs.compileCondition(part.getTabulation().filter()));
+        planes.addAll(part.flattenUnit(new UnitFields.Unit(isCounted, buildFields(part, isCounted))));
+      }
+      return planes;
+    }
+
+    private BitVector getVariable(int variableIndex) {
+      BitVector value = variables.get(variableIndex);
+      if (value == null) {
+        value = buildVariable(program.plan.variables().get(variableIndex));
+        variables.put(variableIndex, value);
+      }
+      return value;
     }
 
     /** Masking the selection instead of the selected values costs a gate a slot, not a plane. */
-    private List<BitVector> buildFields(ExpressionCompiler persons, Bit isCounted) {
-      List<Expression> fields = program.fields.listExpressions();
+    private List<BitVector> buildFields(UnitFields part, Bit isCounted) {
+      List<Expression> fields = part.listExpressions();
       int selectedWidth =
           fields.stream()
               .filter(BucketBuilder::isIndexValue)
@@ -161,7 +168,7 @@ final class BucketBuilder {
               counted != null && isIndexValue(field)
                   ? counted.selectOrZero(
                       compileIndexValue(((Input.IndexValue) field.getInput()).index()))
-                  : persons.compile(field).and(isCounted))
+                  : pairs.compile(field).and(isCounted))
           .toList();
     }
 
@@ -179,9 +186,10 @@ final class BucketBuilder {
 
     /** Returns the variable minus the minimum of its range. */
     private BitVector buildVariable(Plan.Variable variable) {
-      Bit passes =
-          filters.computeIfAbsent(
-              new Filter(variable.filter(), variable.excludeIndex()), this::buildFilter);
+      // A filter may read variables, which add their own filters.
+      var filter = new Filter(variable.filter(), variable.excludeIndex());
+      Bit passes = filters.containsKey(filter) ? filters.get(filter) : buildFilter(filter);
+      filters.put(filter, passes);
       Expression value = variable.value();
       long valueMin = value.getRange().min();
       return switch (variable.aggregate()) {
@@ -201,6 +209,7 @@ final class BucketBuilder {
         }
         case FIRST -> selectVariable(passes, variable.orderKey(), false, variable);
         case LAST -> selectVariable(passes, variable.orderKey(), true, variable);
+        case MIN_SPAN -> Spans.findMinSpan(slotCount, passes, pairs.compile(value), variable.spanCount(), wires.goal);
       };
     }
 

@@ -118,11 +118,18 @@ final class ChunkWires {
 
   /** Returns a compiler for expressions over record columns and one index record's values. */
   ExpressionCompiler createCompiler(IntFunction<BitVector> indexValues) {
+    return createCompiler(indexValues, index -> getRecordInput(new Input.VariableValue(index)));
+  }
+
+  /** Returns a compiler for expressions that may also read one unit's variables. */
+  ExpressionCompiler createCompiler(IntFunction<BitVector> indexValues, IntFunction<BitVector> variables) {
     return new ExpressionCompiler(
         input ->
-            input instanceof Input.IndexValue value
-                ? indexValues.apply(value.index())
-                : getRecordInput(input),
+            switch (input) {
+              case Input.IndexValue(int index) -> indexValues.apply(index);
+              case Input.VariableValue(int index) -> variables.apply(index);
+              default -> getRecordInput(input);
+            },
         goal);
   }
 

@@ -42,7 +42,7 @@ public final class RecordProgram {
   private record Variant(Chunk.Shape shape, CircuitGoal goal) {}
 
   final Plan plan;
-  final UnitFields fields;
+  final List<UnitFields> parts;
   final Map<Expression, SplitFilter> splitFilters = new HashMap<>();
 
   private final Map<Expression, Derivation> orders = new HashMap<>();
@@ -50,9 +50,9 @@ public final class RecordProgram {
   private final Map<String, Derivation> derivations = new LinkedHashMap<>();
   private final Map<Variant, BucketCircuit> circuits = new ConcurrentHashMap<>();
 
-  public RecordProgram(Plan plan, UnitFields fields, int partyIndex) {
+  public RecordProgram(Plan plan, int partyIndex) {
     this.plan = plan;
-    this.fields = fields;
+    this.parts = UnitFields.listParts(plan.tabulation());
     this.partyIndex = partyIndex;
     if (plan.index() != null) {
       addOrder(plan.index().orderKey());

@@ -40,7 +40,7 @@ public final class FitPassProgram {
     circuit =
         new SharedCircuit(
             partyIndex, inputs, fields.flattenUnit(new UnitFields.Unit(isCounted, values)));
-    tally = new TallyProgram(pass.tabulation(), fields, partyIndex);
+    tally = new TallyProgram(pass.tabulation(), partyIndex);
     usedPlanes.set(0, fields.getPlaneCount());
     sentBitsPerUnit =
         (double) circuit.getSentBitsPerLane() + tally.estimateSentBitsPerUnit(usedPlanes);

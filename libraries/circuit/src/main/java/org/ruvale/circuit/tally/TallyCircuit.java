@@ -32,42 +32,49 @@ import org.ruvale.query.plan.Tabulation;
  * example, have no readmission, which halves their histogram. It is thread-safe.
  */
 final class TallyCircuit {
+  /** One of {@link Tabulation#listParts}, whose totals start at the index {@code firstTotal}. */
+  record Part(UnitFields fields, List<HistogramBasis> histograms, int firstTotal) {}
+
+  /** The sums of one part, over the next {@code planeCount} outputs. */
+  private record PartSums(LaneSums protocol, int planeCount, List<Contribution> contributions, int firstTotal) {}
+
   /** Parities of the next {@code planeCount} outputs; {@code masks[i]} fills {@code totals[i]}. */
   private record Counts(ParitySet set, int planeCount, int[] masks, int[] totals) {}
 
   private final List<Counts> counts = new ArrayList<>();
   private final List<SortedHistogram> sorts = new ArrayList<>();
   private final SharedCircuit circuit;
-  private final LaneSums sumProtocol;
-  private final List<Contribution> contributions;
+  private final List<PartSums> sums = new ArrayList<>();
 
   /** Compiles the tally for the unit planes {@code usedPlanes}, and zeros in the others. */
-  TallyCircuit(
-      Tabulation tabulation,
-      UnitFields fields,
-      List<HistogramBasis> histograms,
-      BitSet usedPlanes,
-      int partyIndex) {
-    List<Bit> planes =
-        BitVector.generate(fields.getPlaneCount(), i -> usedPlanes.get(i) ? Bit.input() : Bit.ZERO)
-            .bits();
+  TallyCircuit(List<Part> parts, BitSet usedPlanes, int partyIndex) {
+    List<Bit> inputs = new ArrayList<>();
     List<Bit> outputs = new ArrayList<>();
     List<Bit> keyPlanes = new ArrayList<>();
-    histograms.forEach(basis -> addHistogram(basis, fields, planes, outputs, keyPlanes));
+    List<Bit> sumPlanes = new ArrayList<>();
+    for (Part part : parts) {
+      int firstPlane = inputs.size();
+      List<Bit> planes =
+          BitVector.generate(part.fields.getPlaneCount(), i -> usedPlanes.get(firstPlane + i) ? Bit.input() : Bit.ZERO).bits();
+      inputs.addAll(planes);
+      part.histograms.forEach(basis -> addHistogram(basis, part.fields, planes, outputs, keyPlanes));
+      SumBuilder.Sums built = SumBuilder.buildSums(part.fields.getTabulation(), part.fields, planes);
+      if (!built.contributions().isEmpty()) {
+        sumPlanes.addAll(built.planes());
+        sums.add(new PartSums(built.protocol(), built.planes().size(), built.contributions(), part.firstTotal));
+      }
+    }
     outputs.addAll(keyPlanes);
-    SumBuilder.Sums sums = SumBuilder.buildSums(tabulation, fields, planes);
-    outputs.addAll(sums.planes());
+    outputs.addAll(sumPlanes);
     this.circuit =
-        new SharedCircuit(partyIndex, usedPlanes.stream().mapToObj(planes::get).toList(), outputs);
-    this.sumProtocol = sums.protocol();
-    this.contributions = sums.contributions();
+        new SharedCircuit(partyIndex, usedPlanes.stream().mapToObj(inputs::get).toList(), outputs);
   }
 
   double estimateSentBitsPerUnit() {
     return counts.stream().map(Counts::set).mapToDouble(ParityCounter::estimateSentBits).sum()
         + (double) sorts.stream().mapToLong(sort -> sort.protocol.estimateSentBitsPerLane()).sum()
         + circuit.getSentBitsPerLane()
-        + sumProtocol.estimateSentBitsPerLane();
+        + (double) sums.stream().mapToLong(x -> x.protocol.estimateSentBitsPerLane()).sum();
   }
 
   /** {@link ParityCounter} bounds its own memory. The replay holds all received bytes. */
@@ -77,7 +84,7 @@ final class TallyCircuit {
             .mapToLong(sort -> sort.protocol.estimateMemoryBitsPerLane())
             .max()
             .orElse(0)
-        + sumProtocol.estimateMemoryBitsPerLane()
+        + sums.stream().mapToLong(x -> x.protocol.estimateMemoryBitsPerLane()).max().orElse(0)
         + Math.round(estimateSentBitsPerUnit());
   }
 
@@ -111,15 +118,18 @@ final class TallyCircuit {
     if (!sorts.isEmpty()) {
       tests.add(SelfTest.SORTED_COUNTS);
     }
-    if (!contributions.isEmpty()) {
-      tests.add(sumProtocol instanceof SortedSums ? SelfTest.SORTED_SUMS : SelfTest.PRODUCT_SUMS);
+    for (PartSums part : sums) {
+ tests.add(part.protocol instanceof SortedSums ? SelfTest.SORTED_SUMS : SelfTest.PRODUCT_SUMS);
     }
     return tests;
   }
 
   /** A replay would read the same corrupt parameter again, so the parties compare them. */
   private int computeParameterHash() {
-    int hash = 31 * sumProtocol.computeParameterHash() + contributions.hashCode();
+    int hash = 0;
+    for (PartSums part : sums) {
+      hash = Objects.hash(hash, part.protocol.computeParameterHash(), part.contributions, part.firstTotal);
+    }
     for (Counts count : counts) {
       hash =
           Objects.hash(
@@ -163,9 +173,12 @@ final class TallyCircuit {
       sort.addCounts(sort.protocol.evaluate(party, dealer, key, wordCount, pool), totals);
       planes = planes.subList(key.size(), planes.size());
     }
-    long[] sums = sumProtocol.evaluate(party, dealer, planes, wordCount, pool);
-    for (Contribution term : contributions) {
-      totals[term.totalIndex()] += term.coefficient() * sums[term.sumIndex()];
+    for (PartSums part : sums) {
+      long[] values = part.protocol.evaluate(party, dealer, planes.subList(0, part.planeCount), wordCount, pool);
+      planes = planes.subList(part.planeCount, planes.size());
+      for (Contribution term : part.contributions) {
+        totals[part.firstTotal + term.totalIndex()] += term.coefficient() * values[term.sumIndex()];
+      }
     }
     return totals;
   }

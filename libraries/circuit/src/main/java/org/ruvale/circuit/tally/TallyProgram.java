@@ -22,22 +22,33 @@ import org.ruvale.query.plan.Tabulation.Histogram;
 /** Turns the planes of units into shares of each group's totals. It is thread-safe. */
 public final class TallyProgram {
   private final Tabulation tabulation;
-  private final UnitFields fields;
+  private final List<TallyCircuit.Part> parts = new ArrayList<>();
   private final int partyIndex;
   private final List<HistogramBasis> histograms = new ArrayList<>();
   private final Map<BitSet, TallyCircuit> circuits = new ConcurrentHashMap<>();
 
-  public TallyProgram(Tabulation tabulation, UnitFields fields, int partyIndex) {
+  public TallyProgram(Tabulation tabulation, int partyIndex) {
     this.tabulation = tabulation;
-    this.fields = fields;
+    
     this.partyIndex = partyIndex;
-    int total = 0;
-    for (Tabulation.Tally tally : tabulation.tallies()) {
-      if (tally instanceof Histogram histogram && !SumBuilder.isSummed(tabulation, histogram)) {
-        histograms.add(new HistogramBasis(tabulation, histogram, total));
+    for (UnitFields fields : UnitFields.listParts(tabulation)) {
+      Tabulation part = fields.getTabulation();
+      int firstTotal = parts.size() * part.getGroupCount() * part.getTotalCount();
+      parts.add(new TallyCircuit.Part(fields, listHistograms(part, firstTotal), firstTotal));
+      histograms.addAll(parts.getLast().histograms());
+    }
+  }
+
+  private static List<HistogramBasis> listHistograms(Tabulation part, int firstTotal) {
+    List<HistogramBasis> bases = new ArrayList<>();
+    int total = firstTotal;
+    for (Tabulation.Tally tally : part.tallies()) {
+      if (tally instanceof Histogram histogram && !SumBuilder.isSummed(part, histogram)) {
+        bases.add(new HistogramBasis(part, histogram, total));
       }
       total += tally.getCellCount();
     }
+    return bases;
   }
 
   /** Returns the length of the partial totals, with their {@link SumChecksum}. */
@@ -79,7 +90,7 @@ public final class TallyProgram {
 
   /** Returns the number of planes of {@link #retainUnits}, or 0 if it retains nothing. */
   public int countRetainedPlanes() {
-    return tabulation.listUnitFits().isEmpty() ? 0 : fields.getPlaneCount();
+    return tabulation.listUnitFits().isEmpty() ? 0 : parts.getFirst().fields().getPlaneCount();
   }
 
   /** Returns a copy of the inputs of {@link #addTotals} if a model fit needs them. */
@@ -87,7 +98,7 @@ public final class TallyProgram {
       BitSet usedPlanes, List<SharedPlane> units, int wordCount) {
     return tabulation.listUnitFits().isEmpty()
         ? Optional.empty()
-        : Optional.of(UnitPlanes.copyPlanes(fields.getPlaneCount(), usedPlanes, units, wordCount));
+        : Optional.of(UnitPlanes.copyPlanes(countRetainedPlanes(), usedPlanes, units, wordCount));
   }
 
   /**
@@ -112,6 +123,6 @@ public final class TallyProgram {
 
   private TallyCircuit getCircuit(BitSet usedPlanes) {
     return circuits.computeIfAbsent(
-        usedPlanes, _ -> new TallyCircuit(tabulation, fields, histograms, usedPlanes, partyIndex));
+        usedPlanes, _ -> new TallyCircuit(parts, usedPlanes, partyIndex));
   }
 }

@@ -69,10 +69,20 @@ public final class DisclosureControl {
    *
    * @param rho 0 if the project adds up epsilons. Otherwise the shares are of rho, and all of
    *     {@code delta} is for the thresholds.
-   * @param unitLimit the most units of one person
+   * @param unitLimit the most units of one person in one period
+   * @param groupCount the groups of all periods
+   * @param periodCount no statistic or threshold has units of two periods
    */
   public record Parameters(
-      double epsilon, double delta, double rho, int minCellSize, int unitLimit, int groupCount) {
+      double epsilon, double delta, double rho, int minCellSize, int unitLimit, int groupCount, int periodCount) {
+    /**
+     * Returns the factor by which the periods multiply the scale of noise that is drawn for each of
+     * them with a pure epsilon. Such epsilons add up, and in zCDP their squares do.
+     */
+    public double getPeriodFactor() {
+      return rho > 0 ? Math.sqrt(periodCount) : periodCount;
+    }
+
     /** Returns the epsilon that a mechanism without Gaussian noise gets for {@code share}. */
     double computePureEpsilon(double share) {
       return rho > 0 ? ConcentratedPrivacy.computePureEpsilon(rho * share) : epsilon * share;
@@ -110,8 +120,8 @@ public final class DisclosureControl {
     this.separationShare = flagCount == 0 ? 0 : SEPARATION_SHARE;
     this.noisesPersonCounts = noisesPersonCounts;
     this.affectedThresholdCount =
-        components.stream().mapToLong(this::countAffectedThresholds).sum()
-            + flagCount * Math.min(parameters.groupCount, parameters.unitLimit);
+        parameters.periodCount * (components.stream().mapToLong(this::countAffectedThresholds).sum()
+            + flagCount * Math.min(parameters.groupCount, parameters.unitLimit));
     List<Demand> demands = listDemands();
     this.allocation =
         new NoiseAllocation(
@@ -186,14 +196,15 @@ public final class DisclosureControl {
     var demands = new ArrayList<Demand>();
     for (Component component : components) {
       // All units of a person can add to one statistic, so the L2 norm can equal the L1 norm.
+      // Each period has statistics of its own, so their L1 norms and their squared L2 norms add up.
       demands.add(
           new Demand(
               component.prefix(),
               component.section().rows().stream().map(Row::vector).distinct().toList(),
               getShare(component) * component.sectionShare(),
-              parameters.unitLimit,
-              parameters.unitLimit,
-              getFitShare(component)));
+              (double) parameters.unitLimit * parameters.periodCount,
+ parameters.unitLimit * Math.sqrt(parameters.periodCount),
+ getFitShare(component)));
     }
     if (noisesPersonCounts) {
       // A person adds at most 1 to each of these counts.
@@ -258,9 +269,7 @@ public final class DisclosureControl {
     double sensitivity = (double) SeparationFlags.UNIT_WEIGHT * parameters.unitLimit;
     double scale =
         Release.SCALE_ROUNDING_FACTOR
-            * 2
-            * sensitivity
-            / parameters.computePureEpsilon(separationShare);
+            * 2 * sensitivity * parameters.getPeriodFactor() / parameters.computePureEpsilon(separationShare);
     releases.addAll(
         separation.buildReleases(
             combinations, parameters, scale, getThresholdDelta(), this::toTerms));
@@ -279,6 +288,9 @@ public final class DisclosureControl {
 
   /** Adds a fit that starts from the last release, and the exact flags of its levels. */
   private void addFit(ModelFit.Design design, boolean usesTable, double share) {
+    checkArgument(
+        parameters.periodCount == 1,
+        "a model with a number or many levels cannot be fitted in each of several periods; use bins and fewer covariates");
     checkArgument(
         parameters.computePureEpsilon(share) / parameters.unitLimit >= MIN_FIT_EPSILON,
         "a model with a number or many levels needs an epsilon of at least %s for each index record",
@@ -314,7 +326,7 @@ public final class DisclosureControl {
           scale <= MAX_NOISE_SCALE,
           "the noise of '%s' does not fit in 64 bits; narrow min and max, or raise epsilon",
           demand.prefix() + vector.name);
-      limitPopulation(vector.sensitivity * demand.l1Factor(), MAX_NOISE_RATIO * scale);
+      limitPopulation(vector.sensitivity * demand.l1Factor() / parameters.periodCount, MAX_NOISE_RATIO * scale);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.ruvale.query.simulation;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -49,31 +50,35 @@ public final class PlaintextTally {
     List<long[]> records = episodes.appendInputs(columnValues);
     Plan.Index index = plan.index();
     Set<Integer> countedTotals = new HashSet<>();
+    var person = new Unit(records, null);
     if (index == null) {
       if (!records.isEmpty()) {
-        addUnit(records, null, countedTotals, sink);
+        addUnit(person, countedTotals, sink);
       }
       return;
     }
-    List<long[]> candidates = sortPassing(records, null, index.filter(), index.orderKey());
+    List<long[]> candidates = person.sortPassing(records, index.filter(), index.orderKey());
     (index.last() ? candidates.reversed() : candidates)
-        .stream().limit(index.limit()).forEach(x -> addUnit(records, x, countedTotals, sink));
+        .stream().limit(index.limit()).forEach(x -> addUnit(new Unit(records, x), countedTotals, sink));
   }
 
-  private void addUnit(
-      List<long[]> records, long @Nullable [] indexRecord, Set<Integer> countedTotals, Sink sink) {
-    var unit =
-        new ExpressionInterpreter(input ->
-            input instanceof Input.VariableValue(int index)
-                ? computeVariable(plan.variables().get(index), records, indexRecord)
-                : readInput(input, null, indexRecord));
-    Tabulation tabulation = plan.tabulation();
-    if (unit.evaluateExpression(tabulation.filter()) == 0) {
-      return;
+  private void addUnit(Unit unit, Set<Integer> countedTotals, Sink sink) {
+    var values = new ExpressionInterpreter(input -> unit.readInput(input, null));
+    int firstGroup = 0;
+    for (Tabulation part : plan.tabulation().listParts()) {
+      if (values.evaluateExpression(part.filter()) == 1) {
+        sink.addUnit(fitColumns.stream().mapToLong(values::evaluateExpression).toArray());
+        int group = firstGroup + findCell(part.groups(), values);
+        addToTallies(part, group * totalCount, values, countedTotals, sink);
+      }
+      firstGroup += part.getGroupCount();
     }
-    sink.addUnit(fitColumns.stream().mapToLong(unit::evaluateExpression).toArray());
-    int total = findCell(tabulation.groups(), unit) * totalCount;
-    for (Tabulation.Tally tally : tabulation.tallies()) {
+  }
+
+  private static void addToTallies(
+      Tabulation part, int firstTotal, ExpressionInterpreter unit, Set<Integer> countedTotals, Sink sink) {
+    int total = firstTotal;
+    for (Tabulation.Tally tally : part.tallies()) {
       switch (tally) {
         case Tabulation.ProductSum(Expression left, Expression right) ->
             sink.addToTotal(total, unit.evaluateExpression(left) * unit.evaluateExpression(right));
@@ -86,45 +91,64 @@ public final class PlaintextTally {
     }
   }
 
-  private long computeVariable(
-      Plan.Variable variable, List<long[]> records, long @Nullable [] indexRecord) {
-    List<long[]> eligible = new ArrayList<>(records);
-    if (variable.excludeIndex()) {
-      eligible.remove(indexRecord);
+  /** One unit's inputs. Each variable is computed once. */
+  private final class Unit {
+    private final List<long[]> records;
+    private final long @Nullable [] indexRecord;
+    private final @Nullable Long[] variables = new Long[plan.variables().size()];
+
+    Unit(List<long[]> records, long @Nullable [] indexRecord) {
+      this.records = records;
+      this.indexRecord = indexRecord;
     }
-    LongStream values =
-        sortPassing(eligible, indexRecord, variable.filter(), variable.orderKey()).stream()
-            .mapToLong(record -> evaluateOnRecord(variable.value(), record, indexRecord));
-    return switch (variable.aggregate()) {
-      case EXISTS -> values.findAny().isPresent() ? 1 : 0;
-      case COUNT, SUM -> values.sum();
-      case MIN -> values.min().orElse(0);
-      case MAX -> values.max().orElse(0);
-      case FIRST -> values.findFirst().orElse(0);
-      case LAST -> values.reduce(0, (_, next) -> next);
-    };
-  }
 
-  private List<long[]> sortPassing(
-      List<long[]> records, long @Nullable [] indexRecord, Expression filter, Expression orderKey) {
-    return records.stream()
-        .filter(record -> evaluateOnRecord(filter, record, indexRecord) == 1)
-        .sorted(Comparator.comparingLong(record -> evaluateOnRecord(orderKey, record, indexRecord)))
-        .toList();
-  }
+    long readInput(Input input, long @Nullable [] record) {
+      return switch (input) {
+        case Input.IndexValue(int index) ->
+            evaluateOnRecord(requireNonNull(plan.index()).values().get(index), requireNonNull(indexRecord));
+        case Input.VariableValue(int index) -> {
+          Long known = variables[index];
+          long value = known == null ? computeVariable(plan.variables().get(index)) : known;
+          variables[index] = value;
+          yield value;
+        }
+        default -> requireNonNull(record)[episodes.getValueIndex(input)];
+      };
+    }
 
-  private long evaluateOnRecord(Expression root, long[] record, long @Nullable [] indexRecord) {
-    return new ExpressionInterpreter(input -> readInput(input, record, indexRecord))
-        .evaluateExpression(root);
-  }
+    List<long[]> sortPassing(List<long[]> eligible, Expression filter, Expression orderKey) {
+      return eligible.stream()
+          .filter(record -> evaluateOnRecord(filter, record) == 1)
+          .sorted(Comparator.comparingLong(record -> evaluateOnRecord(orderKey, record)))
+          .toList();
+    }
 
-  private long readInput(Input input, long @Nullable [] record, long @Nullable [] indexRecord) {
-    return switch (input) {
-      case Input.IndexValue(int index) ->
-          evaluateOnRecord(
-              requireNonNull(plan.index()).values().get(index), requireNonNull(indexRecord), null);
-      default -> requireNonNull(record)[episodes.getValueIndex(input)];
-    };
+    private long computeVariable(Plan.Variable variable) {
+      List<long[]> eligible = new ArrayList<>(records);
+      if (variable.excludeIndex()) {
+        eligible.remove(indexRecord);
+      }
+      LongStream values =
+          sortPassing(eligible, variable.filter(), variable.orderKey()).stream()
+              .mapToLong(record -> evaluateOnRecord(variable.value(), record));
+      return switch (variable.aggregate()) {
+        case EXISTS -> values.findAny().isPresent() ? 1 : 0;
+        case COUNT, SUM -> values.sum();
+        case MIN -> values.min().orElse(0);
+        case MAX -> values.max().orElse(0);
+        case FIRST -> values.findFirst().orElse(0);
+        case LAST -> values.reduce(0, (_, next) -> next);
+        case MIN_SPAN -> {
+          long[] sorted = values.sorted().toArray();
+          int distance = variable.spanCount() - 1;
+          yield IntStream.range(distance, sorted.length).mapToLong(i -> sorted[i] - sorted[i - distance]).min().orElse(0);
+        }
+      };
+    }
+
+    private long evaluateOnRecord(Expression root, long[] record) {
+      return new ExpressionInterpreter(input -> readInput(input, record)).evaluateExpression(root);
+    }
   }
 
   private static int findCell(List<Tabulation.Factor> factors, ExpressionInterpreter unit) {

@@ -28,7 +28,7 @@ record IndexDefinition(
     Map<Expression, Expression> facts) {
 
   static IndexDefinition read(DocumentNode node, EpisodeDefinitions episodes) {
-    node.checkFields("select", "from", "where", "limit");
+    node.checkFields("select", "from", "where", "limit", "date");
     RecordScope scope = episodes.readScope(node);
     String select = node.getField("select").readKeyword("first", "last", "all");
     int limit = 1;

@@ -1,5 +1,6 @@
 package org.ruvale.query.compiler;
 
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.Map;
@@ -23,6 +24,10 @@ final class PersonScope extends Scope {
 
   @Override
   SqlValue resolveName(String name) {
+    Optional<SqlValue> date = definitions.getCalendar().findDate(name);
+    if (date.isPresent()) {
+      return date.get();
+    }
     SqlValue value = variables.get(name);
     checkArgument(
         !name.startsWith(Syntax.INDEX_PREFIX),

@@ -44,7 +44,7 @@ record Planner(
    * @param conditions from {@link SelectionReader}
    */
   Dataflow planDataflow(Tabulation logical, List<List<Expression>> conditions) {
-    Tabulation tabulation = logical.withFilter(groupIndexConjuncts(logical.filter()));
+    Tabulation tabulation = logical.mapFilters(Planner::groupIndexConjuncts);
     List<Expression> roots = tabulation.listExpressions();
     var columns = new SharedColumns(episodes);
     Map<Expression, Expression> replacements = new HashMap<>();
@@ -52,13 +52,14 @@ record Planner(
       replacements.put(value, columns.shareIndexValue(value));
     }
     var reductions = new ArrayList<Reduction>();
-    for (Expression input : Expression.listInputs(roots)) {
-      if (input.getInput() instanceof Input.VariableValue(int reductionIndex)) {
-        var renumbered = new Input.VariableValue(reductions.size());
-        replacements.put(input, Expressions.input(renumbered, input.getRange()));
-        reductions.add(definitions.getReduction(reductionIndex));
-      }
+    Map<Expression, Expression> renumbered = new HashMap<>();
+    for (Expression input : definitions.listRequiredInputs(roots)) {
+      renumbered.put(input, Expressions.input(new Input.VariableValue(reductions.size()), input.getRange()));
+      reductions.add(
+          definitions.findReduction(input).orElseThrow()
+              .mapExpressions(root -> Expressions.replace(root, x -> Optional.ofNullable(renumbered.get(x)))));
     }
+    replacements.putAll(renumbered);
     List<Window> windows = reductions.stream().flatMap(x -> x.window().stream()).toList();
     List<Plan.Variable> variables =
         reductions.stream().map(x -> planVariable(x, windows, columns)).toList();
@@ -115,7 +116,7 @@ record Planner(
         ordered
             ? columns.shareRecordValue(definitions.inferDates(reduction).narrow(startDate))
             : Expressions.FALSE,
-        reduction.range());
+ reduction.range(), reduction.spanCount());
   }
 
   /** The windows of one anchor share a modulus. If one needs all bits, they share those. */

@@ -50,7 +50,8 @@ public final class QueryReader {
             "code_lists",
             "episodes",
             "index",
-            "variables",
+"periods",
+"variables",
             "cohort",
             "group_by",
             "attrition",
@@ -67,13 +68,17 @@ public final class QueryReader {
     var records = new RecordScope(settings, codeLists);
     var episodes = new EpisodeDefinitions(records, root.findField("episodes"));
     SqlValue startDate = records.resolveImplicitName("start_date");
+    CalendarDates calendar = CalendarDates.read(root);
     Optional<IndexDefinition> index =
-        root.findField("index").map(node -> IndexDefinition.read(node, episodes));
+        root.findField("index").filter(_ -> calendar.indexDate().isEmpty()).map(node -> IndexDefinition.read(node, episodes));
+    if (calendar.hasPeriods()) {
+      checkPeriodsApply(index);
+    }
     List<String> sites = readSites();
-    var variables = new Variables(episodes, index, records, sites);
+    var variables = new Variables(episodes, index, calendar, records, sites);
     PersonScope persons = variables.readScope(root.findField("variables"));
     root.findNonNullField("title").ifPresent(DocumentNode::readString);
-    List<Dimension> dimensions = readDimensions(persons);
+    List<Dimension> dimensions = readDimensions(persons, calendar);
     List<Factor> groups = dimensions.stream().map(Dimension::factor).toList();
     var studyReader = new StudyReader(root, persons, index, Tabulation.countCells(groups));
     Study study = studyReader.readStudy(variables);
@@ -100,7 +105,7 @@ public final class QueryReader {
             cost.usesRho() ? cost.rho().doubleValue() - capacityBudget.getRho() : 0,
             settings.minCellSize(),
             index.map(IndexDefinition::limit).orElse(1),
-            Tabulation.countCells(groups));
+            Tabulation.countCells(groups), calendar.getPeriodCount());
     Mechanism mechanism =
         Errors.locate(measureNode, () -> DisclosureControl.protectStudy(study, parameters));
     checkResultSize(mechanism, measureNode);
@@ -108,7 +113,7 @@ public final class QueryReader {
     var planner = new Planner(episodes, index, variables, startDate.value());
     var tabulation = new Tabulation(filter, groups, mechanism.tallies(), mechanism.fits());
     Planner.Dataflow dataflow =
-        Errors.locate(root, () -> planner.planDataflow(tabulation, selection));
+        Errors.locate(root, () -> planner.planDataflow(calendar.hasPeriods() ? new PeriodExpansion(tabulation, variables).expandPeriods() : tabulation, selection));
     String canonicalText = formatCanonical(codeLists, sites);
     Plan plan = assemblePlan(canonicalText, sites, dataflow, capacityBudget, mechanism);
     return new CompiledQuery(
@@ -146,21 +151,37 @@ public final class QueryReader {
         mechanism.maxPersonCount());
   }
 
-  private List<Dimension> readDimensions(PersonScope persons) {
+  /** Each statistic must be of one period, in which a person has at most one unit. */
+  private void checkPeriodsApply(Optional<IndexDefinition> index) {
+    if (index.filter(IndexDefinition::all).isPresent()) {
+      throw root.getField("index").createError("with periods a person has one unit in each period; use select: first or last, or no index");
+    }
+    if (root.findField("attrition").isPresent()) {
+      throw root.getField("attrition").createError("attrition would add up the periods; move its conditions to cohort, or count them in a query without periods");
+    }
+  }
+
+  private List<Dimension> readDimensions(PersonScope persons, CalendarDates calendar) {
     var dimensions = new ArrayList<Dimension>();
-    long groupCount = 1;
+    if (calendar.hasPeriods()) {
+      dimensions.add(calendar.createDimension());
+    }
+    long groupCount = calendar.getPeriodCount();
     for (var entry :
         root.findField("group_by")
             .map(DocumentNode::readOrderedFields)
             .orElse(Map.of())
             .entrySet()) {
+      if (calendar.hasPeriods() && entry.getKey().equals(CalendarDates.PERIOD)) {
+        throw entry.getValue().createError("periods adds the group period; remove or rename this entry");
+      }
       dimensions.add(Categorical.read(entry.getValue(), persons).toDimension(entry.getKey()));
       groupCount *= dimensions.getLast().labels().size();
       if (groupCount > MAX_GROUPS || dimensions.size() > MAX_DIMENSIONS) {
         throw entry
             .getValue()
             .createError(
-                "group_by has more than %d groups (null groups included) or %d entries; use fewer"
+                "group_by has more than %d groups (null groups and periods included) or %d entries; use fewer"
                     .formatted(MAX_GROUPS, MAX_DIMENSIONS));
       }
     }
@@ -231,7 +252,7 @@ public final class QueryReader {
     if (planeCount > MAX_SHARED_PLANES || gateCount > MAX_GATES_PER_RECORD) {
       throw root.createError(
           ("the query needs %d shared bits and about %d gates for each record, and the limits are"
-                  + " %d and %d; use fewer variables or groups, or a lower index limit")
+                  + " %d and %d; use fewer variables, periods or groups, or a lower index limit")
               .formatted(planeCount, gateCount, MAX_SHARED_PLANES, MAX_GATES_PER_RECORD));
     }
     return gateCount;

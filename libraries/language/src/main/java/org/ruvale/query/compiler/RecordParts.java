@@ -17,7 +17,7 @@ import org.ruvale.query.expression.Operator;
 
 /**
  * Divides a record expression between sites and aggregators. A site knows neither a record's
- * episode nor the index record. The <i>parts</i> of an expression are its episode inputs, and its
+ * episode nor the index record. The <i>parts</i> of an expression are its episode, variable and period inputs, and its
  * largest subexpressions that read only the record's own columns or only the index record.
  */
 final class RecordParts {
@@ -42,7 +42,23 @@ final class RecordParts {
 
   /** Returns the record expression that is {@code indexExpression}'s value on the index record. */
   static Expression toIndexReference(Expression indexExpression) {
-    return mapInputs(indexExpression, Input.OfIndex::new);
+    return mapInputs(indexExpression, input -> isDerived(input) ? input : new Input.OfIndex(input));
+  }
+
+  /** Returns whether {@code root} reads a variable or the period. */
+  static boolean readsDerivedInput(Expression root) {
+    return Expression.listInputs(List.of(root)).stream().anyMatch(x -> isDerived(x.getInput()));
+  }
+
+  /** Returns whether {@code root} can differ between the records of one unit. */
+  static boolean readsOwnRecord(Expression root) {
+    return Expression.listInputs(List.of(root)).stream()
+        .map(Expression::getInput)
+        .anyMatch(input -> !isDerived(input) && !(input instanceof Input.OfIndex));
+  }
+
+  private static boolean isDerived(Input input) {
+    return input instanceof Input.VariableValue || input instanceof Input.PeriodIndex;
   }
 
   /**
@@ -103,8 +119,8 @@ final class RecordParts {
     return switch (input) {
       case Input.ColumnValue _, Input.ColumnPresent _, Input.HasCode _ -> Source.SITE;
       case Input.OfIndex _ -> Source.INDEX;
-      case Input.StartsEpisode _, Input.EpisodeEnd _ -> Source.MIXED;
-      case Input.SharedColumn _, Input.IndexValue _, Input.VariableValue _ ->
+      case Input.StartsEpisode _, Input.EpisodeEnd _, Input.VariableValue _, Input.PeriodIndex _ -> Source.MIXED;
+      case Input.SharedColumn _, Input.IndexValue _ ->
           throw new IllegalStateException(input + " is not an input of a record expression");
     };
   }

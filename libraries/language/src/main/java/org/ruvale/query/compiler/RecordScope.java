@@ -1,5 +1,7 @@
 package org.ruvale.query.compiler;
 
+import java.util.stream.Stream;
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static org.ruvale.query.expression.Expressions.TRUE;
@@ -51,30 +53,32 @@ final class RecordScope extends Scope {
   private final CodeLists codeLists;
   private final @Nullable Integer episodesIndex;
   private final @Nullable IndexDefinition index;
+  private final @Nullable Variables variables;
 
   RecordScope(QuerySettings settings, CodeLists codeLists) {
-    this(settings, codeLists, null, null);
+    this(settings, codeLists, null, null, null);
   }
 
   private RecordScope(
       QuerySettings settings,
       CodeLists codeLists,
       @Nullable Integer episodesIndex,
-      @Nullable IndexDefinition index) {
+      @Nullable IndexDefinition index, @Nullable Variables variables) {
     this.settings = settings;
     this.codeLists = codeLists;
     this.episodesIndex = episodesIndex;
     this.index = index;
+ this.variables = variables;
   }
 
   /** Returns the scope whose rows are the episodes of one of {@link EpisodeDefinitions}. */
   RecordScope withEpisodes(int definitionIndex) {
-    return new RecordScope(settings, codeLists, definitionIndex, index);
+    return new RecordScope(settings, codeLists, definitionIndex, index, variables);
   }
 
-  /** Returns the scope in which {@code index.column} refers to {@code definition}. */
-  RecordScope withIndex(IndexDefinition definition) {
-    return new RecordScope(settings, codeLists, episodesIndex, definition);
+  /** Returns the scope of a variable, which may name the index, the period and other variables. */
+  RecordScope withUnit(Optional<IndexDefinition> definition, Variables definitions) {
+    return new RecordScope(settings, codeLists, episodesIndex, definition.orElse(null), definitions);
   }
 
   /** Returns the condition for a record to be one of this scope's rows. */
@@ -91,7 +95,16 @@ final class RecordScope extends Scope {
 
   @Override
   SqlValue resolveName(String name) {
-    return bindColumn(name, getColumn(name));
+    return findUnitValue(name, false).orElseGet(() -> bindColumn(name, getColumn(name)));
+  }
+
+  /** Returns a calendar date or a variable. A column hides a variable of its name. */
+  private Optional<SqlValue> findUnitValue(String name, boolean isNullTested) {
+    if (variables == null || ColumnEncoding.findColumn(settings.dictionary(), name).isPresent()) {
+      return Optional.empty();
+    }
+    return variables.findUnitValue(name, isNullTested).map(value ->
+        value.withExpressions(RecordParts.toIndexReference(value.value()), RecordParts.toIndexReference(value.present())));
   }
 
   /**
@@ -127,13 +140,16 @@ final class RecordScope extends Scope {
 
   @Override
   Expression bindPresence(DocumentNode source, Syntax operand) {
-    return operand.kind() == Syntax.Kind.NAME && !isEndDate(operand.text())
-        ? bindInput(operand.text(), scope -> scope.createPresentInput(getColumn(operand.text())))
+    return operand.kind() == Syntax.Kind.NAME && !isEndDate(operand.text()) && Errors.locate(source, operand.offset(), () -> findUnitValue(operand.text(), true)).isEmpty() ? bindInput(operand.text(), scope -> scope.createPresentInput(getColumn(operand.text())))
         : super.bindPresence(source, operand);
   }
 
   @Override
   SqlValue resolveNullTestedName(String name) {
+    Optional<SqlValue> unitValue = findUnitValue(name, true);
+    if (unitValue.isPresent()) {
+      return unitValue.get();
+    }
     SqlValue value = resolveName(name);
     return isEndDate(name)
         ? value.withExpressions(
@@ -160,6 +176,11 @@ final class RecordScope extends Scope {
     }
     checkArgument(call.children().size() == 1, "%s takes one date", call.text());
     SqlValue date = bindSyntax(source, call.getChild(0)).requireType(SqlType.DATE);
+    if (call.text().equals("age_on")) {
+      Expression birthMonth = ColumnEncoding.createValueInput(ColumnEncoding.BIRTH_MONTH);
+      Expression hasAge = ColumnEncoding.createPresentInput(ColumnEncoding.BIRTH_MONTH);
+      return SqlValue.ofNumber(ColumnEncoding.createAgeOn(birthMonth, date.value()), Expressions.and(hasAge, date.present()), 0);
+    }
     Expression part =
         call.text().equals("year")
             ? Expressions.year(date.value())
@@ -238,8 +259,12 @@ final class RecordScope extends Scope {
   private Column getColumn(String qualifiedName) {
     String name = qualifiedName.replace(Syntax.INDEX_PREFIX, "");
     checkArgument(
+        !name.startsWith(Syntax.PERIOD_PREFIX),
+        "%s cannot appear in index or episodes, which are the same in all periods; move the condition to a variable",
+        name);
+    checkArgument(
         !IDENTIFIER_COLUMNS.contains(name),
-        "%s is an identifier, which no query can name; use a clinical column or age",
+        "%s is an identifier, which no query can name; use a clinical column, age or age_on(date)",
         name);
     checkArgument(
         ColumnEncoding.findColumn(settings.dictionary(), name).isPresent() || !isLevel(name),
@@ -258,6 +283,12 @@ final class RecordScope extends Scope {
     return ColumnEncoding.findColumn(settings.dictionary(), name)
         .orElseThrow(() ->
             new IllegalArgumentException(
-                "unknown column " + name + "; " + Suggestions.suggestName(name, names)));
+                "unknown column " + name + "; " + Suggestions.suggestName(name, listKnownNames(names))));
+  }
+
+  private List<String> listKnownNames(List<String> columnNames) {
+    return variables == null
+        ? columnNames
+        : Stream.concat(columnNames.stream(), variables.listNames().stream()).distinct().toList();
   }
 }

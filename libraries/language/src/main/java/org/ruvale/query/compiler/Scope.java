@@ -17,13 +17,13 @@ import org.ruvale.query.syntax.Syntax;
 /** SqlType-checks expressions and lowers them. Subclasses supply names and record functions. */
 abstract class Scope {
   private static final List<String> FUNCTIONS =
-      List.of("coalesce", "least", "greatest", "year", "month", "has_code", "has_exact_code");
+      List.of("coalesce", "least", "greatest", "year", "month", "age_on", "has_code", "has_exact_code");
   private static final int MAX_NUMBER_LENGTH = 19;
 
   /** Returns the value of a name, or throws {@link IllegalArgumentException}. */
   abstract SqlValue resolveName(String name);
 
-  /** Binds a call of {@code year}, {@code month}, {@code has_code} or {@code has_exact_code}. */
+  /** Binds a call of a function that only record expressions have, such as {@code year}. */
   abstract SqlValue bindRecordFunction(DocumentNode source, Syntax call);
 
   /** Returns 1 where the operand of {@code IS NULL} is not null. */

@@ -51,7 +51,8 @@ final class SharedColumns {
           Expressions.input(new Input.StartsEpisode(shareEpisodes(index)), part.getRange());
       case Input.EpisodeEnd(int index) ->
           Expressions.input(new Input.EpisodeEnd(shareEpisodes(index)), part.getRange());
-      case null, default -> shareIndexValue(RecordParts.removeIndexReferences(part));
+      case Input.VariableValue _ -> part;
+ case null, default -> shareIndexValue(RecordParts.removeIndexReferences(part));
     };
   }
 

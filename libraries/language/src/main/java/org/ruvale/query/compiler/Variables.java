@@ -1,5 +1,11 @@
 package org.ruvale.query.compiler;
 
+import static org.ruvale.query.plan.QueryLimits.MAX_SPAN_RECORDS;
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import java.util.function.UnaryOperator;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.and;
 import static org.ruvale.query.plan.QueryLimits.MAX_VARIABLES;
@@ -35,7 +41,21 @@ final class Variables {
       Optional<Window> window,
       boolean excludeIndex,
       Expression value,
-      Interval range) {}
+      Interval range,
+      int spanCount) {
+    /** Returns whether there is a record with {@code filter}. */
+    static Reduction ofExists(Expression filter, Optional<Window> window, boolean excludeIndex) {
+      return new Reduction(Aggregate.EXISTS, filter, window, excludeIndex, TRUE, Interval.BOOLEAN, 0);
+    }
+
+    List<Expression> listExpressions() {
+      return List.of(filter, value);
+    }
+
+    Reduction mapExpressions(UnaryOperator<Expression> mapping) {
+      return new Reduction(aggregate, mapping.apply(filter), window, excludeIndex, mapping.apply(value), range, spanCount);
+    }
+  }
 
   private final EpisodeDefinitions episodes;
   private final Optional<IndexDefinition> index;
@@ -44,34 +64,90 @@ final class Variables {
   private final SqlValue site;
   private final List<String> sites;
   private final Map<String, DocumentNode> nodes = new TreeMap<>();
+  private final Map<String, SqlValue> values = new TreeMap<>();
   private final List<Reduction> reductions = new ArrayList<>();
+  private final CalendarDates calendar;
+
+  /** The variables that are being read, each of which names the next. */
+  private final List<String> pendingNames = new ArrayList<>();
+
   private boolean hasIndexVariable;
 
   /** {@code sites} are the sites that the query reads. */
   Variables(
       EpisodeDefinitions episodes,
-      Optional<IndexDefinition> index,
-      RecordScope records,
+      Optional<IndexDefinition> index, CalendarDates calendar, RecordScope records,
       List<String> sites) {
     this.recordScope = records;
     this.site = records.resolveImplicitName("site");
     this.sites = sites;
     this.episodes = episodes;
     this.index = index;
+ this.calendar = calendar;
     this.startDate = records.resolveImplicitName("start_date");
   }
 
   PersonScope readScope(Optional<DocumentNode> definitions) {
-    Map<String, SqlValue> values = new TreeMap<>();
     for (var entry : definitions.map(DocumentNode::readDefinitions).orElse(Map.of()).entrySet()) {
       DocumentNode node = entry.getValue();
-      if (values.size() == MAX_VARIABLES) {
+      if (nodes.size() == MAX_VARIABLES) {
         throw node.createError("a query has at most " + MAX_VARIABLES + " variables");
       }
-      values.put(entry.getKey(), Errors.locate(node, () -> readVariable(node)));
       nodes.put(entry.getKey(), node);
     }
+    nodes.keySet().forEach(this::resolveVariable);
     return new PersonScope(values, this);
+  }
+
+  CalendarDates getCalendar() {
+    return calendar;
+  }
+
+  Set<String> listNames() {
+    return nodes.keySet();
+  }
+
+  /** Returns the person expression of a calendar date or a variable. */
+  Optional<SqlValue> findUnitValue(String name, boolean isNullTested) {
+    if (!nodes.containsKey(name)) {
+      return calendar.findDate(name);
+    }
+    SqlValue value = resolveVariable(name);
+    return isNullTested ? findIndexEndDate(name).or(() -> Optional.of(value)) : Optional.of(value);
+  }
+
+  /** The order of the definitions is not part of a query, so each is read at its first use. */
+  private SqlValue resolveVariable(String name) {
+    if (!values.containsKey(name)) {
+      checkArgument(
+          !pendingNames.contains(name),
+          "the variable %s depends on itself (%s -> %s); name only variables that do not depend on it",
+          name,
+          String.join(" -> ", pendingNames.subList(Math.max(0, pendingNames.indexOf(name)), pendingNames.size())),
+          name);
+      DocumentNode node = requireNonNull(nodes.get(name));
+      pendingNames.add(name);
+      values.put(name, Errors.locate(node, () -> readVariable(node)));
+      pendingNames.removeLast();
+    }
+    return requireNonNull(values.get(name));
+  }
+
+  /** Returns the variables' inputs that {@code roots} depend on, each after those that it reads. */
+  List<Expression> listRequiredInputs(List<Expression> roots) {
+    var inputs = new LinkedHashSet<Expression>();
+    addRequiredInputs(roots, inputs);
+    return List.copyOf(inputs);
+  }
+
+  private void addRequiredInputs(List<Expression> roots, Set<Expression> inputs) {
+    for (Expression input : Expression.listInputs(roots)) {
+      Optional<Reduction> reduction = findReduction(input);
+      if (reduction.isPresent() && !inputs.contains(input)) {
+        addRequiredInputs(reduction.get().listExpressions(), inputs);
+        inputs.add(input);
+      }
+    }
   }
 
   /** Returns a variable that is the index record's {@code end_date}, as null where it is empty. */
@@ -151,7 +227,7 @@ final class Variables {
   Expression countIndexRecords(Expression condition) {
     Expression filter = and(index.orElseThrow().filter(), condition);
     return addReduction(
-        new Reduction(Aggregate.EXISTS, filter, Optional.empty(), false, TRUE, Interval.BOOLEAN),
+        Reduction.ofExists(filter, Optional.empty(), false),
         Aggregate.COUNT,
         TRUE);
   }
@@ -159,9 +235,8 @@ final class Variables {
   /** Returns whether a person expression has the same value for each index record of a person. */
   boolean isConstantWithinPerson(Expression expression) {
     return Expression.listInputs(List.of(expression)).stream()
-        .allMatch(input ->
-            input.getInput() instanceof Input.VariableValue(int reductionIndex)
-                && ignoresIndex(reductions.get(reductionIndex)));
+        .allMatch(input -> findReduction(input).isPresent())
+        && listRequiredInputs(List.of(expression)).stream().flatMap(input -> findReduction(input).stream()).allMatch(Variables::ignoresIndex);
   }
 
   private static boolean ignoresIndex(Reduction reduction) {
@@ -174,37 +249,47 @@ final class Variables {
   private SqlValue readVariable(DocumentNode node) {
     String keyword =
         node.getField("aggregate")
-            .readKeyword("index", "exists", "count", "sum", "min", "max", "first", "last");
+            .readKeyword("index", "exists", "count", "sum", "min", "max", "first", "last", "min_span");
     if (keyword.equals("index")) {
       return readIndexVariable(node, scope -> scope.bindExpression(node.getField("value")));
     }
     var aggregate = Aggregate.valueOf(Ascii.toUpperCase(keyword));
-    node.checkFields("aggregate", "from", "where", "value", "window", "exclude_index");
-    RecordScope rows = episodes.readScope(node);
-    RecordScope scope = index.map(rows::withIndex).orElse(rows);
+    boolean isSpan = aggregate == Aggregate.MIN_SPAN;
+    node.checkFields("aggregate", "from", "where", isSpan ? "count" : "value", "window", "exclude_index");
+    RecordScope scope = episodes.readScope(node).withUnit(index, this);
     boolean counts = aggregate == Aggregate.EXISTS || aggregate == Aggregate.COUNT;
     if (aggregate == Aggregate.EXISTS && node.findField("value").isPresent()) {
       throw node.getField("value").createError("exists takes no value; put the condition in where");
     }
     SqlValue value =
-        counts && node.findField("value").isEmpty()
+        isSpan ? scope.resolveImplicitName("start_date") : counts && node.findField("value").isEmpty()
             ? SqlValue.ofBoolean(TRUE, TRUE)
             : scope.bindExpression(node.getField("value"));
-    Optional<Window> window =
-        node.findField("window").map(x -> Window.read(x, requireIndex(node, "window").scope()));
+    Optional<DocumentNode> windowNode = node.findField("window");
+    WindowReader.Condition inWindow =
+        windowNode.map(new WindowReader(scope, index, calendar)::readWindow).orElse(WindowReader.Condition.NONE);
     boolean excludeIndex =
         node.findField("exclude_index").map(DocumentNode::readFlag).orElse(false);
     if (excludeIndex) {
       checkSameRows(node, scope, "exclude_index");
     }
     Expression filter = and(and(scope.readWhere(node), value.present()), scope.getRowFilter());
-    if (window.isPresent() || aggregate == Aggregate.FIRST || aggregate == Aggregate.LAST) {
+    if (windowNode.isPresent() || aggregate == Aggregate.FIRST || aggregate == Aggregate.LAST) {
       filter = and(filter, scope.resolveImplicitName("start_date").present());
     }
-    return reduceRecords(
-        aggregate,
-        value,
-        new Reduction(Aggregate.EXISTS, filter, window, excludeIndex, TRUE, Interval.BOOLEAN));
+    Reduction exists = Reduction.ofExists(and(filter, inWindow.filter()), inWindow.indexWindow(), excludeIndex);
+    return isSpan
+        ? reduceToSpan(exists, (int) node.getField("count").readInteger(2, MAX_SPAN_RECORDS))
+        : reduceRecords(aggregate, value, exists);
+  }
+
+  private SqlValue reduceToSpan(Reduction exists, int spanCount) {
+    Expression date = inferDates(exists).narrow(startDate.value());
+    Expression recordCount = addReduction(exists, Aggregate.COUNT, TRUE);
+    return SqlValue.ofNumber(
+        addReduction(exists, Aggregate.MIN_SPAN, date, spanCount),
+        Expressions.lessOrEqual(Expressions.constant(spanCount), recordCount),
+        0);
   }
 
   private SqlValue readIndexVariable(DocumentNode node, Function<RecordScope, SqlValue> bindValue) {
@@ -213,7 +298,7 @@ final class Variables {
     if (node.findField("from").isPresent()) {
       checkSameRows(node, episodes.readScope(node), "aggregate: index");
     }
-    RecordScope scope = definition.scope().withIndex(definition);
+    RecordScope scope = definition.scope().withUnit(index, this);
     hasIndexVariable = true;
     SqlValue value = bindValue.apply(scope);
     return value.withExpressions(
@@ -245,9 +330,28 @@ final class Variables {
           addReduction(exists, least ? Aggregate.MIN : Aggregate.MAX, date), present);
     }
     SqlValue operand = SqlOperators.unify(List.of(value), ordersValues).getFirst();
-    return operand
-        .withExpressions(addReduction(exists, aggregate, operand.value()), present)
-        .withLevelOrder(value.levels());
+    Expression result =
+        !ordersValues && RecordParts.readsDerivedInput(operand.value())
+            ? selectParts(exists, aggregate, operand.value())
+            : addReduction(exists, aggregate, operand.value());
+    return operand.withExpressions(result, present).withLevelOrder(value.levels());
+  }
+
+  /**
+   * Selects the first or last record's parts of {@code value}, and computes the rest once for the
+   * unit. So {@code age_on(period.start_date)} selects one birth month for all periods.
+   */
+  private Expression selectParts(Reduction records, Aggregate aggregate, Expression value) {
+    return RecordParts.mapParts(
+        value,
+        part -> RecordParts.readsOwnRecord(part) ? addReduction(records, aggregate, part) : RecordParts.removeIndexReferences(part));
+  }
+
+  /** Adds a reduction of one period, whose filter may bound the dates that it reads. */
+  Expression addNarrowedReduction(Reduction reduction) {
+    Expression value =
+        reduction.value.equals(startDate.value()) ? inferDates(reduction).narrow(reduction.value) : reduction.value;
+    return addReduction(reduction, reduction.aggregate, value, reduction.spanCount);
   }
 
   /** Returns bounds of the start dates of the {@code records} that qualify for any unit. */
@@ -263,16 +367,21 @@ final class Variables {
   }
 
   private Expression addReduction(Reduction records, Aggregate aggregate, Expression value) {
+    return addReduction(records, aggregate, value, 0);
+  }
+
+  private Expression addReduction(Reduction records, Aggregate aggregate, Expression value, int spanCount) {
     Interval range =
         switch (aggregate) {
           case EXISTS -> Interval.BOOLEAN;
           case COUNT, SUM ->
               value.getRange().multiply(new Interval(0, Plan.MAX_RECORDS_PER_PERSON));
           case MIN, MAX, FIRST, LAST -> value.getRange();
+ case MIN_SPAN -> new Interval(0, value.getRange().max() - value.getRange().min());
         };
     var reduction =
         new Reduction(
-            aggregate, records.filter, records.window, records.excludeIndex, value, range);
+            aggregate, records.filter, records.window, records.excludeIndex, value, range, spanCount);
     return Expressions.input(
         new Input.VariableValue(SharedColumns.findOrAdd(reductions, reduction)), range);
   }
@@ -285,6 +394,8 @@ final class Variables {
 
   private IndexDefinition requireIndex(DocumentNode node, String feature) {
     return index.orElseThrow(
-        () -> node.createError(feature + " needs an index record; add index: {select: first}"));
+        () -> node.createError(
+            feature + " needs an index record; "
+                + (calendar.indexDate().isPresent() ? "with an index date, use aggregate: last and a window" : "add index: {select: first}")));
   }
 }

@@ -12,23 +12,30 @@ import org.ruvale.query.expression.Expressions;
 import org.ruvale.query.syntax.DocumentNode;
 
 /**
- * A variable's {@code window}: {@code from} to {@code to} days after the index record's anchor.
+ * A variable's {@code window}: {@code from} to {@code to} days after its anchor.
  *
- * @param anchor the site expression of {@code start_date} or {@code end_date}
+ * @param anchor in a {@link Variables.Reduction}, the site expression of the index record's {@code
+ *     start_date} or {@code end_date}; the window of any other date is part of the filter
  */
 record Window(Expression anchor, long from, long to) {
   /** Stands for an omitted bound: it exceeds the distance between any two dates. */
   private static final long UNBOUNDED = 2L * MAX_WINDOW_DAYS;
 
-  static Window read(DocumentNode node, RecordScope scope) {
-    node.checkFields("anchor", "from", "to");
-    String anchor = node.getField("anchor").readKeyword("start_date", "end_date");
+  /** Reads the bounds of {@code node}; {@code anchor} is the value of its field of that name. */
+  static Window read(DocumentNode node, Expression anchor) {
     long from = node.findField("from").map(Window::readDays).orElse(-UNBOUNDED);
     long to = node.findField("to").map(Window::readDays).orElse(UNBOUNDED);
     if (from > to) {
       throw node.createError("from (" + from + ") is after to (" + to + ")");
     }
-    return new Window(scope.resolveName(anchor).value(), from, to);
+    return new Window(anchor, from, to);
+  }
+
+  /** Returns whether {@code date} is in the window, by comparisons if the anchor is a calendar date. */
+  Expression contains(Expression date, boolean isCalendarDate) {
+    return isCalendarDate
+        ? and(lessOrEqual(Expressions.add(anchor, constant(from)), date), lessOrEqual(date, Expressions.add(anchor, constant(to))))
+        : contains(date, anchor, Optional.empty());
   }
 
   /**

@@ -134,7 +134,8 @@ public record CanonicalQuery(
       }
       return switch (name) {
         case "index",
-            "measure",
+ "periods",
+ "measure",
             "window",
             "standardize",
             "outcome",
@@ -152,14 +153,19 @@ public record CanonicalQuery(
                 (_, x) -> formatDefinition(x));
         case "group_by", "covariates", "attrition", "by" ->
             formatMapping(node.readOrderedFields(), (_, x) -> formatDefinition(x));
-        case "select", "aggregate", "anchor", "type" ->
+        case "anchor" ->
+            node.readString().matches("(?i)(start|end)_date")
+                ? JSON.stringNode(Ascii.toLowerCase(node.readString()))
+                : formatDefinition(node);
+        case "select", "aggregate", "every", "type" ->
             JSON.stringNode(Ascii.toLowerCase(node.readString()));
         case "exclude_index" -> node.readFlag() ? JSON.booleanNode(true) : JSON.nullNode();
         case "epsilon",
             "budget_share",
             "budget_weight",
             "limit",
-            "from",
+"count",
+"from",
             "to",
             "min",
             "max",

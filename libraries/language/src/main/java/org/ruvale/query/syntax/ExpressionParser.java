@@ -186,13 +186,14 @@ final class ExpressionParser {
     if (!acceptToken(".")) {
       return first.text;
     }
-    if (!first.getKeyword().equals("INDEX")) {
-      throw source.createError(first.offset, "only index can qualify a column, as in index.site");
+    String prefix = Ascii.toLowerCase(first.text) + ".";
+    if (!prefix.equals(Syntax.INDEX_PREFIX) && !prefix.equals(Syntax.PERIOD_PREFIX)) {
+      throw source.createError(first.offset, "only index and period can qualify a name, as in index.site and period.start_date");
     }
     if (!DocumentNode.isIdentifier(peekToken().text)) {
       throw createError("a column");
     }
-    return Syntax.INDEX_PREFIX + tokens.get(tokenIndex++).text;
+    return prefix + tokens.get(tokenIndex++).text;
   }
 
   private Syntax parseCase(int offset) {

@@ -16,6 +16,9 @@ public record Syntax(Kind kind, String text, List<Syntax> children, int offset, 
   /** Starts the text of a {@code NAME} that is a column of the index record. */
   public static final String INDEX_PREFIX = "index.";
 
+  /** Starts the text of a {@code NAME} that is a date of the unit's period. */
+  public static final String PERIOD_PREFIX = "period.";
+
   /** The forms of an expression, with the precedence at which each binds. */
   public enum Kind {
     OR(1),

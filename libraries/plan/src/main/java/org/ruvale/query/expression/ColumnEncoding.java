@@ -1,5 +1,6 @@
 package org.ruvale.query.expression;
 
+import java.time.temporal.ChronoField;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -44,6 +45,13 @@ public final class ColumnEncoding {
    */
   public static final Column SITE = Column.ofNumber("site", "0", "1023");
 
+  /**
+   * Derived, and read by {@code age_on} alone: the {@link #getMonthNumber} of the first month that
+   * starts on or after the birth date. It is null where {@link #AGE} is. No query can spell its
+   * name, and it is not among {@link #listColumns}, so no standby share has it.
+   */
+  public static final Column BIRTH_MONTH = Column.ofNumber("birth.month", "21408", "24912");
+
   private static final int MAX_PLAUSIBLE_AGE = 115;
 
   private ColumnEncoding() {}
@@ -56,7 +64,7 @@ public final class ColumnEncoding {
 
   /** Finds a stored or derived column. */
   public static Optional<Column> findColumn(DataDictionary dictionary, String name) {
-    return listColumns(dictionary).stream().filter(column -> column.name().equals(name)).findAny();
+    return Stream.concat(listColumns(dictionary).stream(), Stream.of(BIRTH_MONTH)).filter(column -> column.name().equals(name)).findAny();
   }
 
   /** Returns the range of a date, category or number column's integer values. */
@@ -98,6 +106,27 @@ public final class ColumnEncoding {
     return startDate.isBefore(birthDate) || years > MAX_PLAUSIBLE_AGE
         ? OptionalInt.empty()
         : OptionalInt.of((int) Math.min(years, getRange(AGE).max()));
+  }
+
+  /** Returns the value of {@link #BIRTH_MONTH}. */
+  public static long computeBirthMonth(LocalDate birthDate) {
+    return getMonthNumber(birthDate.minusDays(1)) + 1;
+  }
+
+  /** Returns the number of months from January of the year 0 to that of {@code date}. */
+  private static long getMonthNumber(LocalDate date) {
+    return date.getLong(ChronoField.PROLEPTIC_MONTH);
+  }
+
+  /** Returns completed years from {@code birthMonth} to {@code date}, from -1 to the cap of age. */
+  public static Expression createAgeOn(Expression birthMonth, Expression date) {
+    Expression monthNumber =
+        Expressions.add(
+            Expressions.multiply(Expressions.year(date), Expressions.constant(12)),
+            Expressions.add(Expressions.month(date), Expressions.constant(-1)));
+    return Expressions.clamp(
+        Expressions.divide(Expressions.subtract(monthNumber, birthMonth), 12),
+        new Interval(-1, getRange(AGE).max()));
   }
 
   public static Expression createValueInput(Column column) {

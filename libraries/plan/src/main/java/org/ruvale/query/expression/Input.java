@@ -30,6 +30,9 @@ public sealed interface Input {
   /** In the compiler, before it becomes an {@link IndexValue}: an input of the index record. */
   record OfIndex(Input input) implements Input {}
 
+  /** In the compiler, before each period gets its own expressions: the index of a unit's period. */
+  record PeriodIndex() implements Input {}
+
   /** At an aggregator: the unit's value of {@code Plan.index().values().get(index)}. */
   record IndexValue(int index) implements Input {}
 

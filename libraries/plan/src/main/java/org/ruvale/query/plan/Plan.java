@@ -13,7 +13,7 @@ import org.ruvale.query.expression.RecordExpression;
  *
  * <p>A <i>record</i> is a live row at one of {@code sites}; padding and other sites' rows pass no
  * filter. A <i>unit</i> is an index record, or, without an index, a person with at least one
- * record. Records of equal order key are ordered by slot. An order key, or the value of a {@code
+ * record. If {@code tabulation} has periods, it is a unit of each of them. Records of equal order key are ordered by slot. An order key, or the value of a {@code
  * MIN} or {@code MAX}, may be a {@code WRAP} only if it equals its operand on the records that pass
  * the filter.
  *
@@ -131,12 +131,14 @@ public record Plan(
     MIN,
     MAX,
     FIRST,
-    LAST
+    LAST,
+    /** The least difference between the greatest and the least value of {@code spanCount} records. */
+    MIN_SPAN
   }
 
   /**
    * One value for each unit. Expressions are over {@code SharedColumn}, episode and {@code
-   * IndexValue} inputs. Without a passing record, {@code EXISTS}, {@code COUNT} and {@code SUM}
+   * IndexValue} inputs, and the {@code VariableValue} inputs of earlier variables. Without a passing record, {@code EXISTS}, {@code COUNT} and {@code SUM}
    * give 0, and the others give any value in {@code range}: a separate {@code EXISTS} variable is
    * their null flag.
    *
@@ -145,6 +147,7 @@ public record Plan(
    * @param value constant 1 for {@code EXISTS} and {@code COUNT}
    * @param orderKey constant 0 except for {@code FIRST} and {@code LAST}
    * @param range the range of the result
+   * @param spanCount 0 except for {@code MIN_SPAN}, which gives any value with fewer records
    */
   public record Variable(
       Aggregate aggregate,
@@ -152,5 +155,6 @@ public record Plan(
       boolean excludeIndex,
       Expression value,
       Expression orderKey,
-      Interval range) {}
+      Interval range,
+      int spanCount) {}
 }

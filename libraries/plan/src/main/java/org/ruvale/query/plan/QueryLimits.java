@@ -8,6 +8,8 @@ public final class QueryLimits {
   public static final int MAX_VARIABLES = 64;
   public static final int MAX_EPISODE_DEFINITIONS = 4;
   public static final int MAX_INDEX_LIMIT = 100;
+  public static final int MAX_PERIODS = 256;
+  public static final int MAX_SPAN_RECORDS = 100;
   public static final int MAX_WINDOW_DAYS = 100_000;
   public static final int MAX_GROUPS = 4_096;
   public static final int MAX_BINS = 4_096;
@@ -35,6 +37,12 @@ public final class QueryLimits {
 
   /** Noisy statistics in all groups together. */
   public static final int MAX_STATISTICS = 32_768;
+
+  /** Operations of all expressions that a query uses, times its periods. */
+  public static final int MAX_PERIOD_OPERATIONS = 200_000;
+
+  /** Aggregates that are computed for each period, times the periods. */
+  public static final int MAX_PERIOD_AGGREGATES = 2_048;
 
   /** Bit planes that each site shares for each record. */
   public static final int MAX_SHARED_PLANES = 512;

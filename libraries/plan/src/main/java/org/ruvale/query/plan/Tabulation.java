@@ -13,9 +13,16 @@ import org.ruvale.query.expression.Expressions;
  * Sums over the units that pass {@code filter}, for each group. All expressions are over {@code
  * IndexValue} and {@code VariableValue} inputs. Groups and cells are numbered in row-major order:
  * the first factor is the most significant, and no factors give one group or cell.
+ *
+ * @param periods if not empty, the tabulation of each level of the first group factor, without that
+ *     factor and without fits. The other components then give only the layout of the totals.
  */
 public record Tabulation(
-    Expression filter, List<Factor> groups, List<Tally> tallies, List<ModelFit> fits) {
+    Expression filter, List<Factor> groups, List<Tally> tallies, List<ModelFit> fits, List<Tabulation> periods) {
+  public Tabulation(Expression filter, List<Factor> groups, List<Tally> tallies, List<ModelFit> fits) {
+    this(filter, groups, tallies, fits, List.of());
+  }
+
   public Tabulation(Expression filter, List<Factor> groups, List<Tally> tallies) {
     this(filter, groups, tallies, List.of());
   }
@@ -24,6 +31,11 @@ public record Tabulation(
   public List<Expression> listFitColumns() {
     return new Tabulation(Expressions.TRUE, groups, List.of(), fits)
         .listExpressions().stream().filter(x -> !x.isConstant()).toList();
+  }
+
+  /** Returns the tabulations whose totals, concatenated, are those of this one. */
+  public List<Tabulation> listParts() {
+    return periods.isEmpty() ? List.of(this) : periods;
   }
 
   /** Returns the fits whose steps sum over the units. */
@@ -40,8 +52,9 @@ public record Tabulation(
     return tallies.stream().mapToInt(Tally::getCellCount).sum();
   }
 
-  public Tabulation withFilter(Expression newFilter) {
-    return new Tabulation(newFilter, groups, tallies, fits);
+  /** Returns this tabulation with {@code mapping}'s result for its filter and each period's. */
+  public Tabulation mapFilters(UnaryOperator<Expression> mapping) {
+    return new Tabulation(mapping.apply(filter), groups, tallies, fits, periods.stream().map(x -> x.mapFilters(mapping)).toList());
   }
 
   /** Returns the distinct expressions of the filter, the groups, the tallies and the fits. */
@@ -68,7 +81,8 @@ public record Tabulation(
         mapping.apply(filter),
         mapFactors.apply(groups),
         tallies.stream().map(mapTally).toList(),
-        fits.stream().map(x -> x.mapExpressions(mapping)).toList());
+        fits.stream().map(x -> x.mapExpressions(mapping)).toList(),
+ periods.stream().map(x -> x.mapExpressions(mapping)).toList());
   }
 
   public static int countCells(List<Factor> factors) {

@@ -109,16 +109,22 @@ class PlanDigestTest {
   }
 
   private static final class SampleGenerator {
-    private int nextValue = 1;
+    private final List<Type> enclosingRecords = new ArrayList<>();
+ private int nextValue = 1;
 
     /** Returns a sample of {@code type}, and then all values that differ from it in one leaf. */
     List<Object> listVariants(Type type) {
       if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
-        return listListVariants(list.getActualTypeArguments()[0]);
+        Type element = list.getActualTypeArguments()[0];
+        // A tabulation's periods have no periods of their own.
+        return Collections.frequency(enclosingRecords, element) > 1 ? List.of(List.of()) : listListVariants(element);
       }
       Class<?> raw = (Class<?>) type;
       if (raw.isRecord()) {
-        return listRecordVariants(raw);
+        enclosingRecords.add(raw);
+ List<Object> variants = listRecordVariants(raw);
+ enclosingRecords.removeLast();
+ return variants;
       }
       if (raw.isEnum()) {
         return List.of((Object[]) raw.getEnumConstants());

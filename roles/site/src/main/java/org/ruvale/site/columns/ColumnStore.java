@@ -108,7 +108,7 @@ public final class ColumnStore {
 
   private void appendRows(RowGroup rowGroup, int start, int count, int chunkRow) {
     valueColumns.forEach((name, column) -> {
-      long[] values = rowGroup.readValues(name);
+      long[] values = name.equals(ColumnEncoding.BIRTH_MONTH.name()) ? BirthMonths.readBirthMonths(rowGroup) : rowGroup.readValues(name);
       long[] defaultValues = name.equals("end_date") ? rowGroup.readValues("start_date") : values;
       column.appendValues(chunkRow, values, defaultValues, start, count);
     });
@@ -122,6 +122,7 @@ public final class ColumnStore {
   }
 
   private void startChunk() {
+ valueColumns.put(ColumnEncoding.BIRTH_MONTH.name(), createValueColumn(ColumnEncoding.BIRTH_MONTH));
     for (Column column : ColumnEncoding.listColumns(dictionary)) {
       if (column.kind() == Kind.CODES) {
         codeColumns.put(

@@ -1,5 +1,7 @@
 package org.ruvale.verification.oracle;
 
+import java.util.stream.Stream;
+import java.util.List;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.regex.Pattern;
@@ -43,5 +45,13 @@ final class Documents {
     return DECIMAL
         .matcher(withDays)
         .replaceAll(number -> new BigDecimal(number.group()).stripTrailingZeros().toPlainString());
+  }
+
+  /** Returns the names in each cell's {@code group}. */
+  static List<String> listGroupNames(JsonNode query) {
+    return Stream.concat(
+            query.optional("periods").map(_ -> "period").stream(),
+            query.path("group_by").propertyNames().stream())
+        .toList();
   }
 }

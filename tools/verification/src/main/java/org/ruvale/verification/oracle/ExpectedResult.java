@@ -125,7 +125,8 @@ public final class ExpectedResult {
     if (query.has("attrition")) {
       weights.accept(1);
     }
-    double share = weights.getMin() / weights.getSum();
+    // Each period gets an equal part of epsilon, or of rho.
+    double share = weights.getMin() / weights.getSum() / query.at("/periods/count").asInt(1);
     if (result.has("rho")) {
       // The capacities cost up to a tenth of rho.
       double rho = 0.9 * result.get("rho").asDouble() * epsilon / queryEpsilon;
@@ -153,7 +154,7 @@ public final class ExpectedResult {
     for (JsonNode cell : document.node().at(table.pointer)) {
       NoiseBound noise = document.noise().withMissing(cell.path("missing").isNull());
       List<String> labels =
-          query.path("group_by").propertyNames().stream()
+          Documents.listGroupNames(query).stream()
               .map(name -> cell.path("group").path(name))
               .map(label -> Documents.normalizeLabel(label.isNull() ? null : label.asString()))
               .toList();

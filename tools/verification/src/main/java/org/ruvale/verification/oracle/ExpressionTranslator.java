@@ -1,5 +1,6 @@
 package org.ruvale.verification.oracle;
 
+import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.ruvale.verification.oracle.Database.quoteText;
@@ -27,7 +28,11 @@ final class ExpressionTranslator {
   static final String MACROS =
       """
       CREATE MACRO year_of_day(d) AS year(DATE '1970-01-01' + d::INTEGER);
-      CREATE MACRO month_of_day(d) AS month(DATE '1970-01-01' + d::INTEGER)
+      CREATE MACRO month_of_day(d) AS month(DATE '1970-01-01' + d::INTEGER);
+      CREATE MACRO age_on_day(age, birth, d) AS CASE
+        WHEN age IS NULL OR d IS NULL THEN NULL
+        WHEN DATE '1970-01-01' + d::INTEGER < birth THEN -1
+        ELSE least(90, date_sub('year', birth, DATE '1970-01-01' + d::INTEGER)) END
       """;
 
   private static final int MAX_PREFILTER_LENGTH = 4;
@@ -35,7 +40,7 @@ final class ExpressionTranslator {
 
   private static final Pattern TOKEN =
       Pattern.compile(
-          "'(?:[^']|'')*'|\\d*\\.?\\d+(?:[eE][+-]?\\d)?|(?i:index\\s*\\.\\s*)?\\w+|<=|>=|<>|!=|\\S");
+          "'(?:[^']|'')*'|\\d*\\.?\\d+(?:[eE][+-]?\\d)?|(?i:(?:index|period)\\s*\\.\\s*)?\\w+|<=|>=|<>|!=|\\S");
   private static final Set<String> KEYWORDS =
       Set.of(
           "and",
@@ -59,10 +64,14 @@ final class ExpressionTranslator {
   private final Map<String, List<String>> codeLists;
   private final OccurringCodes codes;
   private final Set<String> endDateVariables = new TreeSet<>();
+  private final Set<String> visibleVariables;
+  private final boolean hasIndexDate;
   private final Set<String> indexColumns = new TreeSet<>();
 
   ExpressionTranslator(
-      JsonNode query, Map<String, List<String>> networkCodeLists, OccurringCodes codes) {
+      JsonNode query, Map<String, List<String>> networkCodeLists, OccurringCodes codes, Set<String> columnNames) {
+    visibleVariables = Sets.difference(Set.copyOf(query.path("variables").propertyNames()), columnNames);
+    hasIndexDate = query.path("index").has("date");
     codeLists = new HashMap<>(networkCodeLists);
     query
         .path("code_lists")
@@ -88,6 +97,24 @@ final class ExpressionTranslator {
   /** Translates an expression over the index record, in which {@code index.x} is {@code x}. */
   String translateIndexExpression(JsonNode expression) {
     return translateExpression(expression, "c_", "c_");
+  }
+
+  /** Returns the variables that a record expression names. A column hides a variable. */
+  List<String> listNamedVariables(JsonNode expression) {
+    List<String> tokens = listTokens(expression.asString(""));
+    List<String> names = new ArrayList<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      if (getWord(tokens, index).matches("has_(exact_)?code")) {
+        index += tokens.subList(index, tokens.size()).indexOf(")");
+      } else if (visibleVariables.contains(tokens.get(index)) && !getWord(tokens, index + 1).equals("(")) {
+        names.add(tokens.get(index));
+      }
+    }
+    return names;
+  }
+
+  private static List<String> listTokens(String expression) {
+    return TOKEN.matcher(expression).results().map(MatchResult::group).toList();
   }
 
   /** Returns the columns that the translated expressions name as {@code index.x}. */
@@ -141,7 +168,7 @@ final class ExpressionTranslator {
       return "true";
     }
     List<String> tokens =
-        TOKEN.matcher(expression.asString()).results().map(MatchResult::group).toList();
+        listTokens(expression.asString());
     List<String> sql = new ArrayList<>();
     int index = 0;
     while (index < tokens.size()) {
@@ -158,6 +185,13 @@ final class ExpressionTranslator {
         index = end + 1;
       } else if ((word.equals("year") || word.equals("month")) && next.equals("(")) {
         sql.add(word + "_of_day");
+      } else if (word.equals("age_on") && next.equals("(")) {
+        sql.add("age_on_day(c_age, rounded_birth_date,");
+        index++;
+      } else if (word.matches("period\\W.*")) {
+        sql.add(word.replaceFirst("\\W+", "_"));
+      } else if (hasIndexDate && word.matches("index\\W.*")) {
+        sql.add("anchor_start_date");
       } else if (token.startsWith("'")) {
         String text = unquoteText(token);
         sql.add(
@@ -167,17 +201,16 @@ final class ExpressionTranslator {
       } else if (KEYWORDS.contains(word) || !word.matches("(?s)[a-z_].*")) {
         sql.add(token);
       } else if (!(word.equals("date") && next.startsWith("'"))) {
+        String namePrefix = visibleVariables.contains(token) ? "v_" : prefix;
         boolean isEndDate =
-            prefix.equals("v_")
+            namePrefix.equals("v_")
                 ? endDateVariables.contains(token)
                 : word.matches("(index\\W+)?end_date");
         sql.add(
             translateName(
                 isEndDate && isNullTested(tokens, index - 1)
                     ? token.replaceFirst("\\w+$", "sent_$0")
-                    : token,
-                prefix,
-                indexPrefix));
+                    : token, namePrefix, indexPrefix));
       }
     }
     return "(" + String.join(" ", sql) + ")";
@@ -189,7 +222,7 @@ final class ExpressionTranslator {
     int right = index + 1;
     while (getWord(tokens, left).equals("(")
         && getWord(tokens, right).equals(")")
-        && !getWord(tokens, left - 1).matches("coalesce|least|greatest|year|month|in")) {
+        && !getWord(tokens, left - 1).matches("coalesce|least|greatest|year|month|age_on|in")) {
       left--;
       right++;
     }

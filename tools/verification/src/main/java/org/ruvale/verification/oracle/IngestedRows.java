@@ -1,5 +1,7 @@
 package org.ruvale.verification.oracle;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
 import static org.ruvale.verification.oracle.Database.quoteText;
 
@@ -36,6 +38,12 @@ final class IngestedRows {
 
   long getRowCount(int siteIndex) {
     return rowCounts.get(siteIndex);
+  }
+
+  /** Returns the columns that a query can name. */
+  Set<String> listColumnNames() {
+    return Stream.concat(dictionary.stream().map(ClinicalColumn::name), Stream.of("age", "site", "principal_diagnosis"))
+        .collect(Collectors.toSet());
   }
 
   List<String> listCodeColumns() {
@@ -85,7 +93,9 @@ final class IngestedRows {
            (CASE WHEN birth_date IN ('1899-12-30', '1899-12-31', '1970-01-01', '2000-01-01') THEN NULL
                  WHEN year(birth_date) < 1915
                    AND strftime(birth_date, '%%m%%d') IN ('0101', strftime(birth_date, '%%y%%y')) THEN NULL
-                 WHEN years BETWEEN 0 AND 115 THEN least(years, 90) END)::BIGINT AS c_age
+                 WHEN years BETWEEN 0 AND 115 THEN least(years, 90) END)::BIGINT AS c_age,
+           coalesce(last_day(birth_date - 1) + 1,
+                    make_date(year(DATE '1970-01-01' + c_start_date::INTEGER) - years, 1, 1)) AS rounded_birth_date
     FROM (SELECT *, coalesce(%s, years_since_birth_year) AS years FROM parsed)
     """
         .formatted(
