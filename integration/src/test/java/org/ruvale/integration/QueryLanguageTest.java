@@ -78,11 +78,14 @@ class QueryLanguageTest {
   /** The queries have episodes, variables that name each other and periods, or all of those. */
   @ParameterizedTest
   @CsvSource({"true, false", "false, true", "true, true"})
-  void generatedQueriesOfEpisodesAndPeriodsEqualTheOracle(boolean usesEpisodes, boolean composesVariables) {
+  void generatedQueriesOfEpisodesAndPeriodsEqualTheOracle(
+      boolean usesEpisodes, boolean composesVariables) {
     SoftAssertions softly = new SoftAssertions();
     int[] informativeCount = {0};
     for (long seed = FIRST_SEED; seed < FIRST_SEED + 2L * QUERIES_PER_MEASURE; seed++) {
-      String query = new RandomQueries(seed, usesEpisodes, composesVariables).createQuery(composesVariables && seed % 5 == 4 ? "20" : EXACT_EPSILON);
+      String query =
+          new RandomQueries(seed, usesEpisodes, composesVariables)
+              .createQuery(composesVariables && seed % 5 == 4 ? "20" : EXACT_EPSILON);
       softly
           .assertThatCode(() -> informativeCount[0] += checkGeneratedQuery(query) ? 1 : 0)
           .as("seed %d:%n%s", seed, query)

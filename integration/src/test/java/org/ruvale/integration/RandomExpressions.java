@@ -47,7 +47,10 @@ record RandomExpressions(
         random,
         Maps.toMap(
             names.keySet(),
-            type -> Stream.concat(names.get(type).stream(), moreNames.getOrDefault(type, List.of()).stream()).toList()),
+            type ->
+                Stream.concat(
+                        names.get(type).stream(), moreNames.getOrDefault(type, List.of()).stream())
+                    .toList()),
         recordLevel);
   }
 

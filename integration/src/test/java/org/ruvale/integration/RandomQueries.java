@@ -1,6 +1,5 @@
 package org.ruvale.integration;
 
-import java.util.stream.Stream;
 import static org.ruvale.integration.RandomExpressions.ValueType.BOOLEAN;
 import static org.ruvale.integration.RandomExpressions.ValueType.DATE;
 import static org.ruvale.integration.RandomExpressions.ValueType.DECIMAL;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.ruvale.integration.RandomExpressions.ValueType;
 
 /** Generates one query for {@link EdgeCaseData}. The seed modulo 8 selects the measure. */
@@ -57,11 +57,20 @@ final class RandomQueries {
     List<String> dates = composesVariables ? createCalendar() : List.of();
     anchors.addAll(dates);
     // Dates come first, so that the other variables can be anchored on them.
-    for (ValueType type : composesVariables ? List.of(DATE, BOOLEAN, INTEGER, DECIMAL, TEXT) : List.of(ValueType.values())) {
+    for (ValueType type :
+        composesVariables
+            ? List.of(DATE, BOOLEAN, INTEGER, DECIMAL, TEXT)
+            : List.of(ValueType.values())) {
       names.put(type, new ArrayList<>());
       for (int index = 0; index < 2; index++) {
         String name = "v" + variables.size();
-        variables.put(name, createVariable(type, composesVariables ? rows.withNames(names).withNames(Map.of(DATE, dates, INTEGER, listAges())) : rows));
+        variables.put(
+            name,
+            createVariable(
+                type,
+                composesVariables
+                    ? rows.withNames(names).withNames(Map.of(DATE, dates, INTEGER, listAges()))
+                    : rows));
         names.get(type).add(name);
         if (composesVariables && type == DATE) {
           anchors.add(name);
@@ -99,7 +108,9 @@ final class RandomQueries {
   }
 
   private List<String> listAges() {
-    return Stream.concat(anchors.stream(), Stream.of("'2025-01-01'", "referral_date")).map("age_on(%s)"::formatted).toList();
+    return Stream.concat(anchors.stream(), Stream.of("'2025-01-01'", "referral_date"))
+        .map("age_on(%s)"::formatted)
+        .toList();
   }
 
   /** Removes the variables that neither {@code usage} nor another used variable names. */
@@ -142,13 +153,13 @@ final class RandomQueries {
       query.append(
           "index: {select: %s%s}\n"
               .formatted(
-                  records.pickText(
-                      "first", "first", "last", "last", "all, limit: 1", "all, limit: 3")
-                  .replaceFirst("all.*", hasPeriods() ? "first" : "$0"),
+                  records
+                      .pickText("first", "first", "last", "last", "all, limit: 1", "all, limit: 3")
+                      .replaceFirst("all.*", hasPeriods() ? "first" : "$0"),
                   createWhere(records) + indexSource));
     }
     query.append(calendarFields);
- removeUnusedVariables(usage.toString());
+    removeUnusedVariables(usage.toString());
     query.append(variables.isEmpty() ? "" : "variables:\n");
     variables.forEach((name, definition) -> query.append("  " + name + ": " + definition + "\n"));
     query.append(
@@ -157,7 +168,7 @@ final class RandomQueries {
     String text = query.append(usage).append("epsilon: " + epsilon + "\n").toString();
     // A null test of an episode's end_date is refused, unlike one of a sum.
     return usesEpisodes
-        ? text.replaceAll("(?<!anchor: )((index\\.)?end_date)(?= IS |, |\")", "($1 + 0)")
+        ? text.replaceAll("(?<!anchor: |period\\.)((index\\.)?end_date)(?= IS |, |\")", "($1 + 0)")
         : text;
   }
 
@@ -200,7 +211,9 @@ final class RandomQueries {
         + aggregate
         + source
         + createWhere(rows)
-        + (hasPeriods() && random.nextInt(4) == 0 ? ", window: period" : (hasIndex || !anchors.isEmpty()) && random.nextBoolean() ? window : "")
+        + (hasPeriods() && random.nextInt(4) == 0
+            ? ", window: period"
+            : (hasIndex || !anchors.isEmpty()) && random.nextBoolean() ? window : "")
         + (hasIndex && source.equals(indexSource) && random.nextInt(4) == 0
             ? ", exclude_index: true}"
             : "}");

@@ -9,7 +9,6 @@ import org.ruvale.circuit.record.Derivation;
 import org.ruvale.circuit.record.RecordProgram;
 import org.ruvale.circuit.record.SelectionProgram;
 import org.ruvale.circuit.tally.TallyProgram;
-import org.ruvale.circuit.tally.UnitFields;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Interval;
 import org.ruvale.query.expression.RecordExpression;

@@ -74,7 +74,8 @@ class ComposedVariablesTest {
 
   @Test
   void monthlyRatesEqualTheReference() {
-    assertTotalsEqualTheReference(SampleQuery.compilePlan(MONTHLY_RATE.formatted(6)), ShuffleStage.RECORDS);
+    assertTotalsEqualTheReference(
+        SampleQuery.compilePlan(MONTHLY_RATE.formatted(6)), ShuffleStage.RECORDS);
   }
 
   /** The birth month and the sex are selected once, and a period's number needs no gate. */
@@ -95,7 +96,11 @@ class ComposedVariablesTest {
     List<TestBucket> buckets =
         IntStream.of(1, 2, 3, 4, 5, 8, 12, 48)
             .mapToObj(slotCount ->
-                TestBucket.generate(random, slotCount, 600 / slotCount, _ -> generateRecord(random).evaluateColumns(plan)))
+                TestBucket.generate(
+                    random,
+                    slotCount,
+                    600 / slotCount,
+                    _ -> generateRecord(random).evaluateColumns(plan)))
             .toList();
 
     long[] expected = ReferenceEvaluator.computeTotals(plan, buckets);
@@ -111,10 +116,14 @@ class ComposedVariablesTest {
       values.put(ColumnEncoding.BIRTH_MONTH.name(), ColumnEncoding.computeBirthMonth(birthDate));
     }
     if (random.nextInt(20) > 0) {
-      long start = random.nextInt(20) == 0 ? ColumnEncoding.DATE_RANGE.min() : FIRST_DATE.toEpochDay() + random.nextInt(150);
+      long start =
+          random.nextInt(20) == 0
+              ? ColumnEncoding.DATE_RANGE.min()
+              : FIRST_DATE.toEpochDay() + random.nextInt(150);
       values.put("start_date", start);
       values.put("end_date", start + random.nextInt(60));
     }
-    return new PlaintextRecord(values, random.nextBoolean() ? Map.of("medications", List.of("N02AA01")) : Map.of());
+    return new PlaintextRecord(
+        values, random.nextBoolean() ? Map.of("medications", List.of("N02AA01")) : Map.of());
   }
 }

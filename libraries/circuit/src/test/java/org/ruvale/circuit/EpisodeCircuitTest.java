@@ -13,10 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ruvale.circuit.compact.Route;
 import org.ruvale.circuit.compact.Route.ShuffleStage;
-import org.ruvale.mpc.check.SumChecksum;
-import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.simulation.PlaintextRecord;
@@ -54,7 +51,8 @@ class EpisodeCircuitTest {
 
     long[] expected = ReferenceEvaluator.computeTotals(plan, buckets);
     assertThat(Arrays.stream(expected).filter(total -> total != 0)).hasSizeGreaterThan(8);
-    assertThat(TestRuns.computeCompactedTotals(plan, buckets, ShuffleStage.RECORDS)).isEqualTo(expected);
+    assertThat(TestRuns.computeCompactedTotals(plan, buckets, ShuffleStage.RECORDS))
+        .isEqualTo(expected);
   }
 
   @Test

@@ -177,8 +177,11 @@ class QueryCircuitTest {
       Plan plan = TestPlans.generatePlan(new Random(seed * 104_729L));
       InMemoryNetwork first = new InMemoryNetwork();
       InMemoryNetwork second = new InMemoryNetwork();
-      computeTotals(first, plan, generateBuckets(new Random(1)), true);
-      computeTotals(second, plan, generateBuckets(new Random(2)), true);
+      List<TestBucket> buckets = generateBuckets(new Random(1));
+      Random random = new Random(2);
+      computeTotals(first, plan, buckets, true);
+      computeTotals(
+          second, plan, buckets.stream().map(x -> x.replaceRecords(random)).toList(), true);
       for (int sender = 0; sender < Party.COUNT; sender++) {
         assertThat(first.getSentBytes(sender)).isGreaterThan(PairKeys.KEY_BYTES * 2);
         for (Peer peer : Peer.values()) {

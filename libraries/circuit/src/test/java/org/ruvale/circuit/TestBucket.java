@@ -40,6 +40,18 @@ record TestBucket(int slotCount, long[][][] records, boolean[] isLive) {
     return this;
   }
 
+  /** Returns other records of {@link TestPlans} in the same public layout. */
+  TestBucket replaceRecords(Random random) {
+    long[][][] others = new long[records.length][slotCount][];
+    for (int person = 0; person < records.length; person++) {
+      for (int slot = 0; slot < slotCount; slot++) {
+        others[person][slot] =
+            records[person][slot] == null ? null : TestPlans.generateRecord(random);
+      }
+    }
+    return new TestBucket(slotCount, others, isLive);
+  }
+
   List<List<long[]>> listLivePersons() {
     List<List<long[]>> persons = new ArrayList<>();
     for (int person = 0; person < records.length; person++) {

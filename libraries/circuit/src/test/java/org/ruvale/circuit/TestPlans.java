@@ -32,7 +32,7 @@ import org.ruvale.query.plan.Tabulation.Tally;
 
 /** Generates plans that use every construct of {@link Plan}, over one fixed set of columns. */
 final class TestPlans {
- private static final int SPAN_COUNT = 3;
+  private static final int SPAN_COUNT = 3;
 
   /** Start date, end date, two flags, a signed number, a wide number and a category. */
   static final List<Interval> RANGES =
@@ -180,7 +180,10 @@ final class TestPlans {
           case MIN_SPAN -> {
             Expression count = declare(Aggregate.COUNT, filter, excludesIndex, TRUE, recordCounts);
             Interval spans = new Interval(0, value.getRange().max() - value.getRange().min());
-            yield select(less(count, constant(SPAN_COUNT)), FALSE, declare(aggregate, filter, excludesIndex, value, spans));
+            yield select(
+                less(count, constant(SPAN_COUNT)),
+                FALSE,
+                declare(aggregate, filter, excludesIndex, value, spans));
           }
           case MIN, MAX, FIRST, LAST ->
               select(
@@ -198,7 +201,15 @@ final class TestPlans {
       Interval range) {
     Expression orderKey =
         aggregate == Aggregate.FIRST || aggregate == Aggregate.LAST ? START : FALSE;
-    variables.add(new Plan.Variable(aggregate, filter, excludesIndex, value, orderKey, range, aggregate == Aggregate.MIN_SPAN ? SPAN_COUNT : 0));
+    variables.add(
+        new Plan.Variable(
+            aggregate,
+            filter,
+            excludesIndex,
+            value,
+            orderKey,
+            range,
+            aggregate == Aggregate.MIN_SPAN ? SPAN_COUNT : 0));
     return input(new Input.VariableValue(variables.size() - 1), range);
   }
 

@@ -1,20 +1,20 @@
 package org.ruvale.circuit;
 
-import org.ruvale.query.plan.Plan;
-import org.ruvale.mpc.party.InMemoryNetwork;
-import org.ruvale.mpc.check.SumChecksum;
-import org.ruvale.circuit.compact.Route.ShuffleStage;
-import org.ruvale.circuit.compact.Route;
-import java.util.stream.IntStream;
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.ruvale.circuit.QueryCircuit.SelectedChunk;
 import org.ruvale.circuit.compact.Capacity;
+import org.ruvale.circuit.compact.Route;
+import org.ruvale.circuit.compact.Route.ShuffleStage;
+import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.noise.Padding;
+import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.Party;
+import org.ruvale.query.plan.Plan;
 
 /** One party's steps before {@link QueryCircuit#evaluateJobs}. */
 final class TestRuns {
@@ -62,10 +62,13 @@ final class TestRuns {
                   buckets.stream().map(x -> x.createChunk(plan, party.getIndex(), 1)).toList();
               var route = new Route(null, stage);
               List<ChunkJob> jobs =
-                  plan.selection() == null ? planDenseJobs(party, circuit, chunks) : planJobs(party,
-                      circuit,
-                      chunks,
-                      (chunk, capacity) -> new ChunkJob(chunk, route, capacity, 1));
+                  plan.selection() == null
+                      ? planDenseJobs(party, circuit, chunks)
+                      : planJobs(
+                          party,
+                          circuit,
+                          chunks,
+                          (chunk, capacity) -> new ChunkJob(chunk, route, capacity, 1));
               return SumChecksum.removeChecksum(
                   circuit.finishTotals(party, circuit.evaluateJobs(party, jobs, 0).totals()));
             });
@@ -73,5 +76,4 @@ final class TestRuns {
         .mapToLong(index -> shares.stream().mapToLong(share -> share[index]).sum())
         .toArray();
   }
-
 }

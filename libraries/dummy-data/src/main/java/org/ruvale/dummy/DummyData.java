@@ -96,7 +96,8 @@ public final class DummyData {
     ColumnEncoding.computeAge(birthDate, record.encounter().startDate())
         .ifPresent(age -> {
           values.put(ColumnEncoding.AGE.name(), (long) age);
-          values.put(ColumnEncoding.BIRTH_MONTH.name(), ColumnEncoding.computeBirthMonth(birthDate));
+          values.put(
+              ColumnEncoding.BIRTH_MONTH.name(), ColumnEncoding.computeBirthMonth(birthDate));
         });
     return new PlaintextRecord(values, codes);
   }

@@ -1,9 +1,9 @@
 package org.ruvale.circuit.record;
 
-import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -115,7 +115,8 @@ final class BucketBuilder {
     private record Filter(Expression expression, boolean excludesIndex) {}
 
     private final @Nullable Selection index;
-    private final ExpressionCompiler pairs = wires.createCompiler(this::selectIndexValue, this::getVariable);
+    private final ExpressionCompiler pairs =
+        wires.createCompiler(this::selectIndexValue, this::getVariable);
     private final Map<Filter, Bit> filters = new HashMap<>();
     private final IdentityHashMap<Bit, Bit> existenceByFilter = new IdentityHashMap<>();
     private final Map<Integer, BitVector> variables = new HashMap<>();
@@ -137,7 +138,8 @@ final class BucketBuilder {
       List<Bit> planes = new ArrayList<>();
       for (UnitFields part : program.parts) {
         Bit isCounted = isUnit.and(pairs.compileCondition(part.getTabulation().filter()));
-        planes.addAll(part.flattenUnit(new UnitFields.Unit(isCounted, buildFields(part, isCounted))));
+        planes.addAll(
+            part.flattenUnit(new UnitFields.Unit(isCounted, buildFields(part, isCounted))));
       }
       return planes;
     }
@@ -209,7 +211,9 @@ final class BucketBuilder {
         }
         case FIRST -> selectVariable(passes, variable.orderKey(), false, variable);
         case LAST -> selectVariable(passes, variable.orderKey(), true, variable);
-        case MIN_SPAN -> Spans.findMinSpan(slotCount, passes, pairs.compile(value), variable.spanCount(), wires.goal);
+        case MIN_SPAN ->
+            Spans.findMinSpan(
+                slotCount, passes, pairs.compile(value), variable.spanCount(), wires.goal);
       };
     }
 

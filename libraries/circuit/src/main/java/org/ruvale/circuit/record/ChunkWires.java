@@ -122,7 +122,8 @@ final class ChunkWires {
   }
 
   /** Returns a compiler for expressions that may also read one unit's variables. */
-  ExpressionCompiler createCompiler(IntFunction<BitVector> indexValues, IntFunction<BitVector> variables) {
+  ExpressionCompiler createCompiler(
+      IntFunction<BitVector> indexValues, IntFunction<BitVector> variables) {
     return new ExpressionCompiler(
         input ->
             switch (input) {

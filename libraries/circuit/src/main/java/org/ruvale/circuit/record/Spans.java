@@ -21,7 +21,8 @@ final class Spans {
     }
     // The top bit sorts the candidates first.
     BitVector sorted =
-        new SortingNetwork(slotCount, keys.xor(BitVector.of(candidates.not()).shiftLeft(width)), slotCount)
+        new SortingNetwork(
+                slotCount, keys.xor(BitVector.of(candidates.not()).shiftLeft(width)), slotCount)
             .getSortedKeys();
     BitVector firsts = sorted.map(bit -> bit.sliceRows(0, spanCount));
     BitVector lasts = sorted.map(bit -> bit.sliceRows(count - 1, slotCount));

@@ -36,7 +36,8 @@ final class TallyCircuit {
   record Part(UnitFields fields, List<HistogramBasis> histograms, int firstTotal) {}
 
   /** The sums of one part, over the next {@code planeCount} outputs. */
-  private record PartSums(LaneSums protocol, int planeCount, List<Contribution> contributions, int firstTotal) {}
+  private record PartSums(
+      LaneSums protocol, int planeCount, List<Contribution> contributions, int firstTotal) {}
 
   /** Parities of the next {@code planeCount} outputs; {@code masks[i]} fills {@code totals[i]}. */
   private record Counts(ParitySet set, int planeCount, int[] masks, int[] totals) {}
@@ -55,13 +56,20 @@ final class TallyCircuit {
     for (Part part : parts) {
       int firstPlane = inputs.size();
       List<Bit> planes =
-          BitVector.generate(part.fields.getPlaneCount(), i -> usedPlanes.get(firstPlane + i) ? Bit.input() : Bit.ZERO).bits();
+          BitVector.generate(
+                  part.fields.getPlaneCount(),
+                  i -> usedPlanes.get(firstPlane + i) ? Bit.input() : Bit.ZERO)
+              .bits();
       inputs.addAll(planes);
-      part.histograms.forEach(basis -> addHistogram(basis, part.fields, planes, outputs, keyPlanes));
-      SumBuilder.Sums built = SumBuilder.buildSums(part.fields.getTabulation(), part.fields, planes);
+      part.histograms.forEach(
+          basis -> addHistogram(basis, part.fields, planes, outputs, keyPlanes));
+      SumBuilder.Sums built =
+          SumBuilder.buildSums(part.fields.getTabulation(), part.fields, planes);
       if (!built.contributions().isEmpty()) {
         sumPlanes.addAll(built.planes());
-        sums.add(new PartSums(built.protocol(), built.planes().size(), built.contributions(), part.firstTotal));
+        sums.add(
+            new PartSums(
+                built.protocol(), built.planes().size(), built.contributions(), part.firstTotal));
       }
     }
     outputs.addAll(keyPlanes);
@@ -119,7 +127,7 @@ final class TallyCircuit {
       tests.add(SelfTest.SORTED_COUNTS);
     }
     for (PartSums part : sums) {
- tests.add(part.protocol instanceof SortedSums ? SelfTest.SORTED_SUMS : SelfTest.PRODUCT_SUMS);
+      tests.add(part.protocol instanceof SortedSums ? SelfTest.SORTED_SUMS : SelfTest.PRODUCT_SUMS);
     }
     return tests;
   }
@@ -128,7 +136,9 @@ final class TallyCircuit {
   private int computeParameterHash() {
     int hash = 0;
     for (PartSums part : sums) {
-      hash = Objects.hash(hash, part.protocol.computeParameterHash(), part.contributions, part.firstTotal);
+      hash =
+          Objects.hash(
+              hash, part.protocol.computeParameterHash(), part.contributions, part.firstTotal);
     }
     for (Counts count : counts) {
       hash =
@@ -174,7 +184,9 @@ final class TallyCircuit {
       planes = planes.subList(key.size(), planes.size());
     }
     for (PartSums part : sums) {
-      long[] values = part.protocol.evaluate(party, dealer, planes.subList(0, part.planeCount), wordCount, pool);
+      long[] values =
+          part.protocol.evaluate(
+              party, dealer, planes.subList(0, part.planeCount), wordCount, pool);
       planes = planes.subList(part.planeCount, planes.size());
       for (Contribution term : part.contributions) {
         totals[part.firstTotal + term.totalIndex()] += term.coefficient() * values[term.sumIndex()];

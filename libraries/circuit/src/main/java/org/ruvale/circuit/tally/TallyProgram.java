@@ -29,7 +29,7 @@ public final class TallyProgram {
 
   public TallyProgram(Tabulation tabulation, int partyIndex) {
     this.tabulation = tabulation;
-    
+
     this.partyIndex = partyIndex;
     for (UnitFields fields : UnitFields.listParts(tabulation)) {
       Tabulation part = fields.getTabulation();

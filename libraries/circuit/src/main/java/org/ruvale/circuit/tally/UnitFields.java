@@ -44,7 +44,9 @@ public final class UnitFields {
     this.expressions = List.copyOf(distinct);
   }
 
-  /** Returns the fields of each of {@link Tabulation#listParts}; a unit has their planes in order. */
+  /**
+   * Returns the fields of each of {@link Tabulation#listParts}; a unit has their planes in order.
+   */
   public static List<UnitFields> listParts(Tabulation tabulation) {
     return tabulation.listParts().stream().map(UnitFields::new).toList();
   }

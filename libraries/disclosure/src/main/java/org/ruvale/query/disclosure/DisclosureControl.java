@@ -74,7 +74,13 @@ public final class DisclosureControl {
    * @param periodCount no statistic or threshold has units of two periods
    */
   public record Parameters(
-      double epsilon, double delta, double rho, int minCellSize, int unitLimit, int groupCount, int periodCount) {
+      double epsilon,
+      double delta,
+      double rho,
+      int minCellSize,
+      int unitLimit,
+      int groupCount,
+      int periodCount) {
     /**
      * Returns the factor by which the periods multiply the scale of noise that is drawn for each of
      * them with a pure epsilon. Such epsilons add up, and in zCDP their squares do.
@@ -120,8 +126,9 @@ public final class DisclosureControl {
     this.separationShare = flagCount == 0 ? 0 : SEPARATION_SHARE;
     this.noisesPersonCounts = noisesPersonCounts;
     this.affectedThresholdCount =
-        parameters.periodCount * (components.stream().mapToLong(this::countAffectedThresholds).sum()
-            + flagCount * Math.min(parameters.groupCount, parameters.unitLimit));
+        parameters.periodCount
+            * (components.stream().mapToLong(this::countAffectedThresholds).sum()
+                + flagCount * Math.min(parameters.groupCount, parameters.unitLimit));
     List<Demand> demands = listDemands();
     this.allocation =
         new NoiseAllocation(
@@ -203,8 +210,8 @@ public final class DisclosureControl {
               component.section().rows().stream().map(Row::vector).distinct().toList(),
               getShare(component) * component.sectionShare(),
               (double) parameters.unitLimit * parameters.periodCount,
- parameters.unitLimit * Math.sqrt(parameters.periodCount),
- getFitShare(component)));
+              parameters.unitLimit * Math.sqrt(parameters.periodCount),
+              getFitShare(component)));
     }
     if (noisesPersonCounts) {
       // A person adds at most 1 to each of these counts.
@@ -269,7 +276,10 @@ public final class DisclosureControl {
     double sensitivity = (double) SeparationFlags.UNIT_WEIGHT * parameters.unitLimit;
     double scale =
         Release.SCALE_ROUNDING_FACTOR
-            * 2 * sensitivity * parameters.getPeriodFactor() / parameters.computePureEpsilon(separationShare);
+            * 2
+            * sensitivity
+            * parameters.getPeriodFactor()
+            / parameters.computePureEpsilon(separationShare);
     releases.addAll(
         separation.buildReleases(
             combinations, parameters, scale, getThresholdDelta(), this::toTerms));
@@ -326,7 +336,8 @@ public final class DisclosureControl {
           scale <= MAX_NOISE_SCALE,
           "the noise of '%s' does not fit in 64 bits; narrow min and max, or raise epsilon",
           demand.prefix() + vector.name);
-      limitPopulation(vector.sensitivity * demand.l1Factor() / parameters.periodCount, MAX_NOISE_RATIO * scale);
+      limitPopulation(
+          vector.sensitivity * demand.l1Factor() / parameters.periodCount, MAX_NOISE_RATIO * scale);
     }
   }
 

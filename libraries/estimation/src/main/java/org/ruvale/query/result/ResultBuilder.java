@@ -260,7 +260,7 @@ public final class ResultBuilder {
       double deviation =
           Math.sqrt((dimension + 1) * (dimension + 2) / 3.0)
               * query.mechanism().parameters().unitLimit()
- * query.mechanism().parameters().getPeriodFactor()
+              * query.mechanism().parameters().getPeriodFactor()
               / separation.epsilon();
       ObjectNode entry = noise.addObject().put("statistic", "differences between measures");
       entry.set("epsilon", formatNumber(separation.epsilon()));

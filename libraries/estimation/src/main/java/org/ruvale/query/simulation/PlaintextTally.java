@@ -1,6 +1,5 @@
 package org.ruvale.query.simulation;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
@@ -59,7 +59,9 @@ public final class PlaintextTally {
     }
     List<long[]> candidates = person.sortPassing(records, index.filter(), index.orderKey());
     (index.last() ? candidates.reversed() : candidates)
-        .stream().limit(index.limit()).forEach(x -> addUnit(new Unit(records, x), countedTotals, sink));
+        .stream()
+            .limit(index.limit())
+            .forEach(x -> addUnit(new Unit(records, x), countedTotals, sink));
   }
 
   private void addUnit(Unit unit, Set<Integer> countedTotals, Sink sink) {
@@ -76,7 +78,11 @@ public final class PlaintextTally {
   }
 
   private static void addToTallies(
-      Tabulation part, int firstTotal, ExpressionInterpreter unit, Set<Integer> countedTotals, Sink sink) {
+      Tabulation part,
+      int firstTotal,
+      ExpressionInterpreter unit,
+      Set<Integer> countedTotals,
+      Sink sink) {
     int total = firstTotal;
     for (Tabulation.Tally tally : part.tallies()) {
       switch (tally) {
@@ -105,7 +111,8 @@ public final class PlaintextTally {
     long readInput(Input input, long @Nullable [] record) {
       return switch (input) {
         case Input.IndexValue(int index) ->
-            evaluateOnRecord(requireNonNull(plan.index()).values().get(index), requireNonNull(indexRecord));
+            evaluateOnRecord(
+                requireNonNull(plan.index()).values().get(index), requireNonNull(indexRecord));
         case Input.VariableValue(int index) -> {
           Long known = variables[index];
           long value = known == null ? computeVariable(plan.variables().get(index)) : known;
@@ -141,7 +148,10 @@ public final class PlaintextTally {
         case MIN_SPAN -> {
           long[] sorted = values.sorted().toArray();
           int distance = variable.spanCount() - 1;
-          yield IntStream.range(distance, sorted.length).mapToLong(i -> sorted[i] - sorted[i - distance]).min().orElse(0);
+          yield IntStream.range(distance, sorted.length)
+              .mapToLong(i -> sorted[i] - sorted[i - distance])
+              .min()
+              .orElse(0);
         }
       };
     }

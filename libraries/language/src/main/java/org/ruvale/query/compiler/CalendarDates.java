@@ -26,7 +26,8 @@ import tools.jackson.databind.node.JsonNodeFactory;
 /**
  * The dates of a unit that follow from the query text: {@code index.date} and {@code periods}.
  *
- * @param periodEdges the first day of each period, and the day after the last; empty without periods
+ * @param periodEdges the first day of each period, and the day after the last; empty without
+ *     periods
  */
 record CalendarDates(Optional<LocalDate> indexDate, List<LocalDate> periodEdges) {
   static final String PERIOD = "period";
@@ -64,13 +65,20 @@ record CalendarDates(Optional<LocalDate> indexDate, List<LocalDate> periodEdges)
     String field = name.substring(name.indexOf('.') + 1);
     boolean isDateField = field.equals("start_date") || field.equals("end_date");
     if (name.startsWith(Syntax.PERIOD_PREFIX)) {
-      checkArgument(hasPeriods(), "%s needs periods, as in periods: {every: month, from: 2023-01-01, count: 12}", name);
+      checkArgument(
+          hasPeriods(),
+          "%s needs periods, as in periods: {every: month, from: 2023-01-01, count: 12}",
+          name);
       checkArgument(isDateField, "a period has only period.start_date and period.end_date");
       return Optional.of(createPeriodDate(field.equals("end_date") ? 1 : 0));
     }
     if (name.startsWith(Syntax.INDEX_PREFIX) && indexDate.isPresent()) {
-      checkArgument(isDateField || field.equals("date"), "the index is a date, so it has no column %s; write index.date", field);
-      return Optional.of(SqlValue.of(SqlType.DATE, Expressions.constant(indexDate.get().toEpochDay()), TRUE));
+      checkArgument(
+          isDateField || field.equals("date"),
+          "the index is a date, so it has no column %s; write index.date",
+          field);
+      return Optional.of(
+          SqlValue.of(SqlType.DATE, Expressions.constant(indexDate.get().toEpochDay()), TRUE));
     }
     return Optional.empty();
   }
@@ -78,7 +86,11 @@ record CalendarDates(Optional<LocalDate> indexDate, List<LocalDate> periodEdges)
   /** An {@code offset} of 0 gives the first day, and 1 the day before the next period. */
   private SqlValue createPeriodDate(int offset) {
     List<Long> days =
-        periodEdges.stream().skip(offset).limit(getPeriodCount()).map(date -> date.toEpochDay() - offset).toList();
+        periodEdges.stream()
+            .skip(offset)
+            .limit(getPeriodCount())
+            .map(date -> date.toEpochDay() - offset)
+            .toList();
     List<Long> edges = LongStream.range(1, days.size()).boxed().toList();
     return SqlValue.of(SqlType.DATE, Expressions.step(createPeriodIndex(), edges, days), TRUE);
   }
@@ -90,7 +102,12 @@ record CalendarDates(Optional<LocalDate> indexDate, List<LocalDate> periodEdges)
   private static LocalDate readIndexDate(DocumentNode index) {
     for (String field : List.of("select", "from", "where", "limit")) {
       if (index.findField(field).isPresent()) {
-        throw index.getField(field).createError("an index with a date selects no record; remove " + field + ", and put conditions in cohort");
+        throw index
+            .getField(field)
+            .createError(
+                "an index with a date selects no record; remove "
+                    + field
+                    + ", and put conditions in cohort");
       }
     }
     return readDate(index.checkFields("date").getField("date"));
@@ -109,9 +126,12 @@ record CalendarDates(Optional<LocalDate> indexDate, List<LocalDate> periodEdges)
     LocalDate from = readDate(node.getField("from"));
     int count = (int) node.getField("count").readInteger(1, MAX_PERIODS);
     List<LocalDate> edges =
-        IntStream.rangeClosed(0, count).mapToObj(index -> from.plus(length.multipliedBy(index))).toList();
+        IntStream.rangeClosed(0, count)
+            .mapToObj(index -> from.plus(length.multipliedBy(index)))
+            .toList();
     if (edges.getLast().minusDays(1).isAfter(ColumnEncoding.MAX_DATE)) {
-      throw node.getField("count").createError("the last period ends after " + ColumnEncoding.MAX_DATE + "; lower count");
+      throw node.getField("count")
+          .createError("the last period ends after " + ColumnEncoding.MAX_DATE + "; lower count");
     }
     return edges;
   }
@@ -119,7 +139,8 @@ record CalendarDates(Optional<LocalDate> indexDate, List<LocalDate> periodEdges)
   private static LocalDate readDate(DocumentNode node) {
     long day = Errors.locate(node, () -> SqlValue.parseDate(node.readString()));
     if (day < DATE_RANGE.min() || day > DATE_RANGE.max()) {
-      throw node.createError("expected a date from " + ColumnEncoding.MIN_DATE + " to " + ColumnEncoding.MAX_DATE);
+      throw node.createError(
+          "expected a date from " + ColumnEncoding.MIN_DATE + " to " + ColumnEncoding.MAX_DATE);
     }
     return LocalDate.ofEpochDay(day);
   }

@@ -1,7 +1,6 @@
 package org.ruvale.query.compiler;
 
 import static com.google.common.base.Preconditions.checkArgument;
-
 import static org.ruvale.query.plan.QueryLimits.MAX_PERIOD_AGGREGATES;
 import static org.ruvale.query.plan.QueryLimits.MAX_PERIOD_OPERATIONS;
 
@@ -50,16 +49,26 @@ final class PeriodExpansion {
         dependentNodes.add(node);
       }
     }
-    long aggregateCount = dependentNodes.stream().filter(x -> variables.findReduction(x).isPresent()).count();
+    long aggregateCount =
+        dependentNodes.stream().filter(x -> variables.findReduction(x).isPresent()).count();
     checkArgument(
-        (long) nodes.size() * periodCount <= MAX_PERIOD_OPERATIONS && aggregateCount * periodCount <= MAX_PERIOD_AGGREGATES,
+        (long) nodes.size() * periodCount <= MAX_PERIOD_OPERATIONS
+            && aggregateCount * periodCount <= MAX_PERIOD_AGGREGATES,
         "each of the %s periods has %s operations and %s aggregates, and the limits for all periods are %s and %s; use fewer periods or variables",
-        periodCount, nodes.size(), aggregateCount, MAX_PERIOD_OPERATIONS, MAX_PERIOD_AGGREGATES);
+        periodCount,
+        nodes.size(),
+        aggregateCount,
+        MAX_PERIOD_OPERATIONS,
+        MAX_PERIOD_AGGREGATES);
   }
 
   Tabulation expandPeriods() {
     var withoutPeriod =
-        new Tabulation(generic.filter(), generic.groups().subList(1, generic.groups().size()), generic.tallies(), generic.fits());
+        new Tabulation(
+            generic.filter(),
+            generic.groups().subList(1, generic.groups().size()),
+            generic.tallies(),
+            generic.fits());
     if (periodCount == 1) {
       return withoutPeriod;
     }
@@ -67,10 +76,12 @@ final class PeriodExpansion {
     for (int period = 0; period < periodCount; period++) {
       Map<Expression, Expression> values = substitutePeriod(period);
       var tables = new StepTables();
-      periods.add(withoutPeriod.mapExpressions(x -> tables.replaceDivisions(values.getOrDefault(x, x))));
+      periods.add(
+          withoutPeriod.mapExpressions(x -> tables.replaceDivisions(values.getOrDefault(x, x))));
     }
     Tabulation layout = generic.mapExpressions(_ -> Expressions.FALSE);
-    return new Tabulation(Expressions.TRUE, layout.groups(), layout.tallies(), List.of(), List.copyOf(periods));
+    return new Tabulation(
+        Expressions.TRUE, layout.groups(), layout.tallies(), List.of(), List.copyOf(periods));
   }
 
   private Map<Expression, Expression> substitutePeriod(int period) {
@@ -81,9 +92,12 @@ final class PeriodExpansion {
         value = Expressions.constant(period);
       } else if (node.getOperator() == Operator.INPUT) {
         Reduction reduction = variables.findReduction(node).orElseThrow();
-        value = variables.addNarrowedReduction(reduction.mapExpressions(x -> values.getOrDefault(x, x)));
+        value =
+            variables.addNarrowedReduction(
+                reduction.mapExpressions(x -> values.getOrDefault(x, x)));
       } else {
-        List<Expression> operands = node.getOperands().stream().map(x -> values.getOrDefault(x, x)).toList();
+        List<Expression> operands =
+            node.getOperands().stream().map(x -> values.getOrDefault(x, x)).toList();
         value = Expressions.apply(node.getOperator(), operands, node.getParameters());
       }
       values.put(node, value);

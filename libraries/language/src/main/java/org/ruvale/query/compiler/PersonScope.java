@@ -1,9 +1,9 @@
 package org.ruvale.query.compiler;
 
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.Map;
+import java.util.Optional;
 import org.ruvale.query.syntax.DocumentNode;
 import org.ruvale.query.syntax.Suggestions;
 import org.ruvale.query.syntax.Syntax;

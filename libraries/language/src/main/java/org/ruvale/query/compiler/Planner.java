@@ -54,10 +54,14 @@ record Planner(
     var reductions = new ArrayList<Reduction>();
     Map<Expression, Expression> renumbered = new HashMap<>();
     for (Expression input : definitions.listRequiredInputs(roots)) {
-      renumbered.put(input, Expressions.input(new Input.VariableValue(reductions.size()), input.getRange()));
+      renumbered.put(
+          input, Expressions.input(new Input.VariableValue(reductions.size()), input.getRange()));
       reductions.add(
-          definitions.findReduction(input).orElseThrow()
-              .mapExpressions(root -> Expressions.replace(root, x -> Optional.ofNullable(renumbered.get(x)))));
+          definitions
+              .findReduction(input)
+              .orElseThrow()
+              .mapExpressions(
+                  root -> Expressions.replace(root, x -> Optional.ofNullable(renumbered.get(x)))));
     }
     replacements.putAll(renumbered);
     List<Window> windows = reductions.stream().flatMap(x -> x.window().stream()).toList();
@@ -116,7 +120,8 @@ record Planner(
         ordered
             ? columns.shareRecordValue(definitions.inferDates(reduction).narrow(startDate))
             : Expressions.FALSE,
- reduction.range(), reduction.spanCount());
+        reduction.range(),
+        reduction.spanCount());
   }
 
   /** The windows of one anchor share a modulus. If one needs all bits, they share those. */

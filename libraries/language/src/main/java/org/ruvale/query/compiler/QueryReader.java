@@ -50,8 +50,8 @@ public final class QueryReader {
             "code_lists",
             "episodes",
             "index",
-"periods",
-"variables",
+            "periods",
+            "variables",
             "cohort",
             "group_by",
             "attrition",
@@ -70,7 +70,9 @@ public final class QueryReader {
     SqlValue startDate = records.resolveImplicitName("start_date");
     CalendarDates calendar = CalendarDates.read(root);
     Optional<IndexDefinition> index =
-        root.findField("index").filter(_ -> calendar.indexDate().isEmpty()).map(node -> IndexDefinition.read(node, episodes));
+        root.findField("index")
+            .filter(_ -> calendar.indexDate().isEmpty())
+            .map(node -> IndexDefinition.read(node, episodes));
     if (calendar.hasPeriods()) {
       checkPeriodsApply(index);
     }
@@ -105,7 +107,8 @@ public final class QueryReader {
             cost.usesRho() ? cost.rho().doubleValue() - capacityBudget.getRho() : 0,
             settings.minCellSize(),
             index.map(IndexDefinition::limit).orElse(1),
-            Tabulation.countCells(groups), calendar.getPeriodCount());
+            Tabulation.countCells(groups),
+            calendar.getPeriodCount());
     Mechanism mechanism =
         Errors.locate(measureNode, () -> DisclosureControl.protectStudy(study, parameters));
     checkResultSize(mechanism, measureNode);
@@ -113,7 +116,14 @@ public final class QueryReader {
     var planner = new Planner(episodes, index, variables, startDate.value());
     var tabulation = new Tabulation(filter, groups, mechanism.tallies(), mechanism.fits());
     Planner.Dataflow dataflow =
-        Errors.locate(root, () -> planner.planDataflow(calendar.hasPeriods() ? new PeriodExpansion(tabulation, variables).expandPeriods() : tabulation, selection));
+        Errors.locate(
+            root,
+            () ->
+                planner.planDataflow(
+                    calendar.hasPeriods()
+                        ? new PeriodExpansion(tabulation, variables).expandPeriods()
+                        : tabulation,
+                    selection));
     String canonicalText = formatCanonical(codeLists, sites);
     Plan plan = assemblePlan(canonicalText, sites, dataflow, capacityBudget, mechanism);
     return new CompiledQuery(
@@ -154,10 +164,14 @@ public final class QueryReader {
   /** Each statistic must be of one period, in which a person has at most one unit. */
   private void checkPeriodsApply(Optional<IndexDefinition> index) {
     if (index.filter(IndexDefinition::all).isPresent()) {
-      throw root.getField("index").createError("with periods a person has one unit in each period; use select: first or last, or no index");
+      throw root.getField("index")
+          .createError(
+              "with periods a person has one unit in each period; use select: first or last, or no index");
     }
     if (root.findField("attrition").isPresent()) {
-      throw root.getField("attrition").createError("attrition would add up the periods; move its conditions to cohort, or count them in a query without periods");
+      throw root.getField("attrition")
+          .createError(
+              "attrition would add up the periods; move its conditions to cohort, or count them in a query without periods");
     }
   }
 
@@ -173,7 +187,9 @@ public final class QueryReader {
             .orElse(Map.of())
             .entrySet()) {
       if (calendar.hasPeriods() && entry.getKey().equals(CalendarDates.PERIOD)) {
-        throw entry.getValue().createError("periods adds the group period; remove or rename this entry");
+        throw entry
+            .getValue()
+            .createError("periods adds the group period; remove or rename this entry");
       }
       dimensions.add(Categorical.read(entry.getValue(), persons).toDimension(entry.getKey()));
       groupCount *= dimensions.getLast().labels().size();

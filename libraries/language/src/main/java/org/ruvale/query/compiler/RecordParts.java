@@ -17,8 +17,9 @@ import org.ruvale.query.expression.Operator;
 
 /**
  * Divides a record expression between sites and aggregators. A site knows neither a record's
- * episode nor the index record. The <i>parts</i> of an expression are its episode, variable and period inputs, and its
- * largest subexpressions that read only the record's own columns or only the index record.
+ * episode nor the index record. The <i>parts</i> of an expression are its episode, variable and
+ * period inputs, and its largest subexpressions that read only the record's own columns or only the
+ * index record.
  */
 final class RecordParts {
   /** What a subexpression reads. */
@@ -119,7 +120,8 @@ final class RecordParts {
     return switch (input) {
       case Input.ColumnValue _, Input.ColumnPresent _, Input.HasCode _ -> Source.SITE;
       case Input.OfIndex _ -> Source.INDEX;
-      case Input.StartsEpisode _, Input.EpisodeEnd _, Input.VariableValue _, Input.PeriodIndex _ -> Source.MIXED;
+      case Input.StartsEpisode _, Input.EpisodeEnd _, Input.VariableValue _, Input.PeriodIndex _ ->
+          Source.MIXED;
       case Input.SharedColumn _, Input.IndexValue _ ->
           throw new IllegalStateException(input + " is not an input of a record expression");
     };

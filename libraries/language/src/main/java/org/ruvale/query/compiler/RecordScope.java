@@ -1,7 +1,5 @@
 package org.ruvale.query.compiler;
 
-import java.util.stream.Stream;
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static org.ruvale.query.expression.Expressions.TRUE;
@@ -9,9 +7,11 @@ import static org.ruvale.query.expression.Expressions.TRUE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.expression.ColumnEncoding;
@@ -63,12 +63,13 @@ final class RecordScope extends Scope {
       QuerySettings settings,
       CodeLists codeLists,
       @Nullable Integer episodesIndex,
-      @Nullable IndexDefinition index, @Nullable Variables variables) {
+      @Nullable IndexDefinition index,
+      @Nullable Variables variables) {
     this.settings = settings;
     this.codeLists = codeLists;
     this.episodesIndex = episodesIndex;
     this.index = index;
- this.variables = variables;
+    this.variables = variables;
   }
 
   /** Returns the scope whose rows are the episodes of one of {@link EpisodeDefinitions}. */
@@ -78,7 +79,8 @@ final class RecordScope extends Scope {
 
   /** Returns the scope of a variable, which may name the index, the period and other variables. */
   RecordScope withUnit(Optional<IndexDefinition> definition, Variables definitions) {
-    return new RecordScope(settings, codeLists, episodesIndex, definition.orElse(null), definitions);
+    return new RecordScope(
+        settings, codeLists, episodesIndex, definition.orElse(null), definitions);
   }
 
   /** Returns the condition for a record to be one of this scope's rows. */
@@ -103,8 +105,12 @@ final class RecordScope extends Scope {
     if (variables == null || ColumnEncoding.findColumn(settings.dictionary(), name).isPresent()) {
       return Optional.empty();
     }
-    return variables.findUnitValue(name, isNullTested).map(value ->
-        value.withExpressions(RecordParts.toIndexReference(value.value()), RecordParts.toIndexReference(value.present())));
+    return variables
+        .findUnitValue(name, isNullTested)
+        .map(value ->
+            value.withExpressions(
+                RecordParts.toIndexReference(value.value()),
+                RecordParts.toIndexReference(value.present())));
   }
 
   /**
@@ -140,7 +146,11 @@ final class RecordScope extends Scope {
 
   @Override
   Expression bindPresence(DocumentNode source, Syntax operand) {
-    return operand.kind() == Syntax.Kind.NAME && !isEndDate(operand.text()) && Errors.locate(source, operand.offset(), () -> findUnitValue(operand.text(), true)).isEmpty() ? bindInput(operand.text(), scope -> scope.createPresentInput(getColumn(operand.text())))
+    return operand.kind() == Syntax.Kind.NAME
+            && !isEndDate(operand.text())
+            && Errors.locate(source, operand.offset(), () -> findUnitValue(operand.text(), true))
+                .isEmpty()
+        ? bindInput(operand.text(), scope -> scope.createPresentInput(getColumn(operand.text())))
         : super.bindPresence(source, operand);
   }
 
@@ -179,7 +189,10 @@ final class RecordScope extends Scope {
     if (call.text().equals("age_on")) {
       Expression birthMonth = ColumnEncoding.createValueInput(ColumnEncoding.BIRTH_MONTH);
       Expression hasAge = ColumnEncoding.createPresentInput(ColumnEncoding.BIRTH_MONTH);
-      return SqlValue.ofNumber(ColumnEncoding.createAgeOn(birthMonth, date.value()), Expressions.and(hasAge, date.present()), 0);
+      return SqlValue.ofNumber(
+          ColumnEncoding.createAgeOn(birthMonth, date.value()),
+          Expressions.and(hasAge, date.present()),
+          0);
     }
     Expression part =
         call.text().equals("year")
@@ -283,7 +296,10 @@ final class RecordScope extends Scope {
     return ColumnEncoding.findColumn(settings.dictionary(), name)
         .orElseThrow(() ->
             new IllegalArgumentException(
-                "unknown column " + name + "; " + Suggestions.suggestName(name, listKnownNames(names))));
+                "unknown column "
+                    + name
+                    + "; "
+                    + Suggestions.suggestName(name, listKnownNames(names))));
   }
 
   private List<String> listKnownNames(List<String> columnNames) {

@@ -17,7 +17,8 @@ import org.ruvale.query.syntax.Syntax;
 /** SqlType-checks expressions and lowers them. Subclasses supply names and record functions. */
 abstract class Scope {
   private static final List<String> FUNCTIONS =
-      List.of("coalesce", "least", "greatest", "year", "month", "age_on", "has_code", "has_exact_code");
+      List.of(
+          "coalesce", "least", "greatest", "year", "month", "age_on", "has_code", "has_exact_code");
   private static final int MAX_NUMBER_LENGTH = 19;
 
   /** Returns the value of a name, or throws {@link IllegalArgumentException}. */

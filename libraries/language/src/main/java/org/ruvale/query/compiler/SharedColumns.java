@@ -52,7 +52,7 @@ final class SharedColumns {
       case Input.EpisodeEnd(int index) ->
           Expressions.input(new Input.EpisodeEnd(shareEpisodes(index)), part.getRange());
       case Input.VariableValue _ -> part;
- case null, default -> shareIndexValue(RecordParts.removeIndexReferences(part));
+      case null, default -> shareIndexValue(RecordParts.removeIndexReferences(part));
     };
   }
 

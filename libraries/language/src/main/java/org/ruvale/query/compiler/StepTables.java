@@ -38,7 +38,11 @@ final class StepTables {
     }
     nodes.forEach(node -> tables.computeIfAbsent(node, x -> Optional.ofNullable(computeTable(x))));
     return Expressions.replace(
-        root, node -> requireNonNull(tables.get(node)).filter(Table::hasDivision).flatMap(StepTables::toStep));
+        root,
+        node ->
+            requireNonNull(tables.get(node))
+                .filter(Table::hasDivision)
+                .flatMap(StepTables::toStep));
   }
 
   private @Nullable Table computeTable(Expression node) {
@@ -49,9 +53,13 @@ final class StepTables {
           : new Table(node, LongStream.rangeClosed(range.min(), range.max()).toArray(), false);
     }
     List<Optional<Table>> variableOperands =
-        node.getOperands().stream().filter(x -> !x.isConstant()).map(x -> requireNonNull(tables.get(x))).toList();
+        node.getOperands().stream()
+            .filter(x -> !x.isConstant())
+            .map(x -> requireNonNull(tables.get(x)))
+            .toList();
     List<Table> known = variableOperands.stream().flatMap(Optional::stream).toList();
-    if (known.size() < variableOperands.size() || known.stream().map(Table::input).distinct().count() != 1) {
+    if (known.size() < variableOperands.size()
+        || known.stream().map(Table::input).distinct().count() != 1) {
       return null;
     }
     long[] values = new long[known.getFirst().values.length];
@@ -59,12 +67,15 @@ final class StepTables {
     for (int row = 0; row < values.length; row++) {
       for (int index = 0, tableIndex = 0; index < arguments.length; index++) {
         Expression operand = node.getOperand(index);
-        arguments[index] = operand.isConstant() ? operand.getRange().min() : known.get(tableIndex++).values[row];
+        arguments[index] =
+            operand.isConstant() ? operand.getRange().min() : known.get(tableIndex++).values[row];
       }
       values[row] = ExpressionInterpreter.applyOperator(node, arguments);
     }
     return new Table(
-        known.getFirst().input, values, node.getOperator() == Operator.DIVIDE || known.stream().anyMatch(Table::hasDivision));
+        known.getFirst().input,
+        values,
+        node.getOperator() == Operator.DIVIDE || known.stream().anyMatch(Table::hasDivision));
   }
 
   private static Optional<Expression> toStep(Table table) {
@@ -76,6 +87,8 @@ final class StepTables {
         values.add(table.values[row]);
       }
     }
-    return edges.size() > MAX_EDGE_COUNT ? Optional.empty() : Optional.of(Expressions.step(table.input, edges, values));
+    return edges.size() > MAX_EDGE_COUNT
+        ? Optional.empty()
+        : Optional.of(Expressions.step(table.input, edges, values));
   }
 }

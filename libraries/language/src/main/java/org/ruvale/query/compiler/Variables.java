@@ -1,22 +1,22 @@
 package org.ruvale.query.compiler;
 
-import static org.ruvale.query.plan.QueryLimits.MAX_SPAN_RECORDS;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
-import java.util.function.UnaryOperator;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.and;
+import static org.ruvale.query.plan.QueryLimits.MAX_SPAN_RECORDS;
 import static org.ruvale.query.plan.QueryLimits.MAX_VARIABLES;
 
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Expressions;
@@ -45,7 +45,8 @@ final class Variables {
       int spanCount) {
     /** Returns whether there is a record with {@code filter}. */
     static Reduction ofExists(Expression filter, Optional<Window> window, boolean excludeIndex) {
-      return new Reduction(Aggregate.EXISTS, filter, window, excludeIndex, TRUE, Interval.BOOLEAN, 0);
+      return new Reduction(
+          Aggregate.EXISTS, filter, window, excludeIndex, TRUE, Interval.BOOLEAN, 0);
     }
 
     List<Expression> listExpressions() {
@@ -53,7 +54,14 @@ final class Variables {
     }
 
     Reduction mapExpressions(UnaryOperator<Expression> mapping) {
-      return new Reduction(aggregate, mapping.apply(filter), window, excludeIndex, mapping.apply(value), range, spanCount);
+      return new Reduction(
+          aggregate,
+          mapping.apply(filter),
+          window,
+          excludeIndex,
+          mapping.apply(value),
+          range,
+          spanCount);
     }
   }
 
@@ -76,14 +84,16 @@ final class Variables {
   /** {@code sites} are the sites that the query reads. */
   Variables(
       EpisodeDefinitions episodes,
-      Optional<IndexDefinition> index, CalendarDates calendar, RecordScope records,
+      Optional<IndexDefinition> index,
+      CalendarDates calendar,
+      RecordScope records,
       List<String> sites) {
     this.recordScope = records;
     this.site = records.resolveImplicitName("site");
     this.sites = sites;
     this.episodes = episodes;
     this.index = index;
- this.calendar = calendar;
+    this.calendar = calendar;
     this.startDate = records.resolveImplicitName("start_date");
   }
 
@@ -123,7 +133,9 @@ final class Variables {
           !pendingNames.contains(name),
           "the variable %s depends on itself (%s -> %s); name only variables that do not depend on it",
           name,
-          String.join(" -> ", pendingNames.subList(Math.max(0, pendingNames.indexOf(name)), pendingNames.size())),
+          String.join(
+              " -> ",
+              pendingNames.subList(Math.max(0, pendingNames.indexOf(name)), pendingNames.size())),
           name);
       DocumentNode node = requireNonNull(nodes.get(name));
       pendingNames.add(name);
@@ -226,17 +238,16 @@ final class Variables {
    */
   Expression countIndexRecords(Expression condition) {
     Expression filter = and(index.orElseThrow().filter(), condition);
-    return addReduction(
-        Reduction.ofExists(filter, Optional.empty(), false),
-        Aggregate.COUNT,
-        TRUE);
+    return addReduction(Reduction.ofExists(filter, Optional.empty(), false), Aggregate.COUNT, TRUE);
   }
 
   /** Returns whether a person expression has the same value for each index record of a person. */
   boolean isConstantWithinPerson(Expression expression) {
     return Expression.listInputs(List.of(expression)).stream()
-        .allMatch(input -> findReduction(input).isPresent())
-        && listRequiredInputs(List.of(expression)).stream().flatMap(input -> findReduction(input).stream()).allMatch(Variables::ignoresIndex);
+            .allMatch(input -> findReduction(input).isPresent())
+        && listRequiredInputs(List.of(expression)).stream()
+            .flatMap(input -> findReduction(input).stream())
+            .allMatch(Variables::ignoresIndex);
   }
 
   private static boolean ignoresIndex(Reduction reduction) {
@@ -249,25 +260,31 @@ final class Variables {
   private SqlValue readVariable(DocumentNode node) {
     String keyword =
         node.getField("aggregate")
-            .readKeyword("index", "exists", "count", "sum", "min", "max", "first", "last", "min_span");
+            .readKeyword(
+                "index", "exists", "count", "sum", "min", "max", "first", "last", "min_span");
     if (keyword.equals("index")) {
       return readIndexVariable(node, scope -> scope.bindExpression(node.getField("value")));
     }
     var aggregate = Aggregate.valueOf(Ascii.toUpperCase(keyword));
     boolean isSpan = aggregate == Aggregate.MIN_SPAN;
-    node.checkFields("aggregate", "from", "where", isSpan ? "count" : "value", "window", "exclude_index");
+    node.checkFields(
+        "aggregate", "from", "where", isSpan ? "count" : "value", "window", "exclude_index");
     RecordScope scope = episodes.readScope(node).withUnit(index, this);
     boolean counts = aggregate == Aggregate.EXISTS || aggregate == Aggregate.COUNT;
     if (aggregate == Aggregate.EXISTS && node.findField("value").isPresent()) {
       throw node.getField("value").createError("exists takes no value; put the condition in where");
     }
     SqlValue value =
-        isSpan ? scope.resolveImplicitName("start_date") : counts && node.findField("value").isEmpty()
-            ? SqlValue.ofBoolean(TRUE, TRUE)
-            : scope.bindExpression(node.getField("value"));
+        isSpan
+            ? scope.resolveImplicitName("start_date")
+            : counts && node.findField("value").isEmpty()
+                ? SqlValue.ofBoolean(TRUE, TRUE)
+                : scope.bindExpression(node.getField("value"));
     Optional<DocumentNode> windowNode = node.findField("window");
     WindowReader.Condition inWindow =
-        windowNode.map(new WindowReader(scope, index, calendar)::readWindow).orElse(WindowReader.Condition.NONE);
+        windowNode
+            .map(new WindowReader(scope, index, calendar)::readWindow)
+            .orElse(WindowReader.Condition.NONE);
     boolean excludeIndex =
         node.findField("exclude_index").map(DocumentNode::readFlag).orElse(false);
     if (excludeIndex) {
@@ -277,7 +294,8 @@ final class Variables {
     if (windowNode.isPresent() || aggregate == Aggregate.FIRST || aggregate == Aggregate.LAST) {
       filter = and(filter, scope.resolveImplicitName("start_date").present());
     }
-    Reduction exists = Reduction.ofExists(and(filter, inWindow.filter()), inWindow.indexWindow(), excludeIndex);
+    Reduction exists =
+        Reduction.ofExists(and(filter, inWindow.filter()), inWindow.indexWindow(), excludeIndex);
     return isSpan
         ? reduceToSpan(exists, (int) node.getField("count").readInteger(2, MAX_SPAN_RECORDS))
         : reduceRecords(aggregate, value, exists);
@@ -344,13 +362,18 @@ final class Variables {
   private Expression selectParts(Reduction records, Aggregate aggregate, Expression value) {
     return RecordParts.mapParts(
         value,
-        part -> RecordParts.readsOwnRecord(part) ? addReduction(records, aggregate, part) : RecordParts.removeIndexReferences(part));
+        part ->
+            RecordParts.readsOwnRecord(part)
+                ? addReduction(records, aggregate, part)
+                : RecordParts.removeIndexReferences(part));
   }
 
   /** Adds a reduction of one period, whose filter may bound the dates that it reads. */
   Expression addNarrowedReduction(Reduction reduction) {
     Expression value =
-        reduction.value.equals(startDate.value()) ? inferDates(reduction).narrow(reduction.value) : reduction.value;
+        reduction.value.equals(startDate.value())
+            ? inferDates(reduction).narrow(reduction.value)
+            : reduction.value;
     return addReduction(reduction, reduction.aggregate, value, reduction.spanCount);
   }
 
@@ -370,18 +393,25 @@ final class Variables {
     return addReduction(records, aggregate, value, 0);
   }
 
-  private Expression addReduction(Reduction records, Aggregate aggregate, Expression value, int spanCount) {
+  private Expression addReduction(
+      Reduction records, Aggregate aggregate, Expression value, int spanCount) {
     Interval range =
         switch (aggregate) {
           case EXISTS -> Interval.BOOLEAN;
           case COUNT, SUM ->
               value.getRange().multiply(new Interval(0, Plan.MAX_RECORDS_PER_PERSON));
           case MIN, MAX, FIRST, LAST -> value.getRange();
- case MIN_SPAN -> new Interval(0, value.getRange().max() - value.getRange().min());
+          case MIN_SPAN -> new Interval(0, value.getRange().max() - value.getRange().min());
         };
     var reduction =
         new Reduction(
-            aggregate, records.filter, records.window, records.excludeIndex, value, range, spanCount);
+            aggregate,
+            records.filter,
+            records.window,
+            records.excludeIndex,
+            value,
+            range,
+            spanCount);
     return Expressions.input(
         new Input.VariableValue(SharedColumns.findOrAdd(reductions, reduction)), range);
   }
@@ -393,9 +423,12 @@ final class Variables {
   }
 
   private IndexDefinition requireIndex(DocumentNode node, String feature) {
-    return index.orElseThrow(
-        () -> node.createError(
-            feature + " needs an index record; "
-                + (calendar.indexDate().isPresent() ? "with an index date, use aggregate: last and a window" : "add index: {select: first}")));
+    return index.orElseThrow(() ->
+        node.createError(
+            feature
+                + " needs an index record; "
+                + (calendar.indexDate().isPresent()
+                    ? "with an index date, use aggregate: last and a window"
+                    : "add index: {select: first}")));
   }
 }

@@ -31,10 +31,14 @@ record Window(Expression anchor, long from, long to) {
     return new Window(anchor, from, to);
   }
 
-  /** Returns whether {@code date} is in the window, by comparisons if the anchor is a calendar date. */
+  /**
+   * Returns whether {@code date} is in the window, by comparisons if the anchor is a calendar date.
+   */
   Expression contains(Expression date, boolean isCalendarDate) {
     return isCalendarDate
-        ? and(lessOrEqual(Expressions.add(anchor, constant(from)), date), lessOrEqual(date, Expressions.add(anchor, constant(to))))
+        ? and(
+            lessOrEqual(Expressions.add(anchor, constant(from)), date),
+            lessOrEqual(date, Expressions.add(anchor, constant(to))))
         : contains(date, anchor, Optional.empty());
   }
 

@@ -44,24 +44,30 @@ record WindowReader(RecordScope scope, Optional<IndexDefinition> index, Calendar
   }
 
   private Condition readAroundDate(DocumentNode node, SqlValue anchor) {
-    if (RecordParts.readsOwnRecord(anchor.value()) || RecordParts.readsOwnRecord(anchor.present())) {
+    if (RecordParts.readsOwnRecord(anchor.value())
+        || RecordParts.readsOwnRecord(anchor.present())) {
       throw node.getField("anchor")
-          .createError("an anchor cannot read a record's own columns; name a variable, as in anchor: first_dose");
+          .createError(
+              "an anchor cannot read a record's own columns; name a variable, as in anchor: first_dose");
     }
     boolean isCalendarDate =
-        Expression.listInputs(List.of(anchor.value())).stream().allMatch(input -> input.getInput() instanceof Input.PeriodIndex);
-    Expression isInside = Window.read(node, anchor.value()).contains(getStartDate(), isCalendarDate);
+        Expression.listInputs(List.of(anchor.value())).stream()
+            .allMatch(input -> input.getInput() instanceof Input.PeriodIndex);
+    Expression isInside =
+        Window.read(node, anchor.value()).contains(getStartDate(), isCalendarDate);
     return new Condition(and(anchor.present(), isInside), Optional.empty());
   }
 
   private Condition readPeriod(DocumentNode node) {
     if (!node.readString().equals(CalendarDates.PERIOD)) {
-      throw node.createError("expected period, or a mapping, as in window: {anchor: end_date, from: 1, to: 30}");
+      throw node.createError(
+          "expected period, or a mapping, as in window: {anchor: end_date, from: 1, to: 30}");
     }
     SqlValue first = Errors.locate(node, () -> scope.resolveName("period.start_date"));
     SqlValue last = scope.resolveName("period.end_date");
     return new Condition(
-        and(lessOrEqual(first.value(), getStartDate()), lessOrEqual(getStartDate(), last.value())), Optional.empty());
+        and(lessOrEqual(first.value(), getStartDate()), lessOrEqual(getStartDate(), last.value())),
+        Optional.empty());
   }
 
   private Expression getStartDate() {

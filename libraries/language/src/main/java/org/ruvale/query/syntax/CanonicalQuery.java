@@ -134,8 +134,8 @@ public record CanonicalQuery(
       }
       return switch (name) {
         case "index",
- "periods",
- "measure",
+            "periods",
+            "measure",
             "window",
             "standardize",
             "outcome",
@@ -164,8 +164,8 @@ public record CanonicalQuery(
             "budget_share",
             "budget_weight",
             "limit",
-"count",
-"from",
+            "count",
+            "from",
             "to",
             "min",
             "max",

@@ -188,7 +188,9 @@ final class ExpressionParser {
     }
     String prefix = Ascii.toLowerCase(first.text) + ".";
     if (!prefix.equals(Syntax.INDEX_PREFIX) && !prefix.equals(Syntax.PERIOD_PREFIX)) {
-      throw source.createError(first.offset, "only index and period can qualify a name, as in index.site and period.start_date");
+      throw source.createError(
+          first.offset,
+          "only index and period can qualify a name, as in index.site and period.start_date");
     }
     if (!DocumentNode.isIdentifier(peekToken().text)) {
       throw createError("a column");

@@ -1,12 +1,12 @@
 package org.ruvale.query.expression;
 
-import java.time.temporal.ChronoField;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
@@ -64,7 +64,9 @@ public final class ColumnEncoding {
 
   /** Finds a stored or derived column. */
   public static Optional<Column> findColumn(DataDictionary dictionary, String name) {
-    return Stream.concat(listColumns(dictionary).stream(), Stream.of(BIRTH_MONTH)).filter(column -> column.name().equals(name)).findAny();
+    return Stream.concat(listColumns(dictionary).stream(), Stream.of(BIRTH_MONTH))
+        .filter(column -> column.name().equals(name))
+        .findAny();
   }
 
   /** Returns the range of a date, category or number column's integer values. */

@@ -108,7 +108,7 @@ public record RecordExpression(Expression expression, String text) {
       case Input.EpisodeEnd(int index) -> "episode_end " + index;
       case Input.OfIndex(Input inner) -> "of_index " + formatInput(inner);
       case Input.PeriodIndex() -> "period_index";
- case Input.IndexValue(int index) -> "index_value " + index;
+      case Input.IndexValue(int index) -> "index_value " + index;
       case Input.VariableValue(int index) -> "variable_value " + index;
     };
   }

@@ -34,7 +34,9 @@ public final class CostModel {
     long siteGates =
         plan.columns().stream().mapToLong(x -> countGates(List.of(x.expression()))).sum();
     return (estimateUnitGates(plan, CostModel::countNodeGates)
-                + plan.tabulation().listParts().stream().mapToLong(part -> estimateTallyGates(part, unitCount)).sum())
+                + plan.tabulation().listParts().stream()
+                    .mapToLong(part -> estimateTallyGates(part, unitCount))
+                    .sum())
             * unitCount
         + (long) EPISODE_GATE_COUNT * plan.episodes().size()
         + countSharedPlanes(plan)
@@ -67,7 +69,7 @@ public final class CostModel {
     for (Plan.Variable variable : plan.variables()) {
       expressions.addAll(List.of(variable.filter(), variable.value()));
       unitGates += 1 + 2L * (getWidth(variable.value()) + getWidth(variable.orderKey()));
- unitGates += variable.spanCount() > 0 ? EPISODE_GATE_COUNT : 0;
+      unitGates += variable.spanCount() > 0 ? EPISODE_GATE_COUNT : 0;
     }
     return unitGates + Expression.listNodes(expressions).stream().mapToLong(countNodeGates).sum();
   }

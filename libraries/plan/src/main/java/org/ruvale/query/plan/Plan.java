@@ -13,9 +13,9 @@ import org.ruvale.query.expression.RecordExpression;
  *
  * <p>A <i>record</i> is a live row at one of {@code sites}; padding and other sites' rows pass no
  * filter. A <i>unit</i> is an index record, or, without an index, a person with at least one
- * record. If {@code tabulation} has periods, it is a unit of each of them. Records of equal order key are ordered by slot. An order key, or the value of a {@code
- * MIN} or {@code MAX}, may be a {@code WRAP} only if it equals its operand on the records that pass
- * the filter.
+ * record. If {@code tabulation} has periods, it is a unit of each of them. Records of equal order
+ * key are ordered by slot. An order key, or the value of a {@code MIN} or {@code MAX}, may be a
+ * {@code WRAP} only if it equals its operand on the records that pass the filter.
  *
  * <p>Evaluation order: sites share {@code columns}; {@code episodes} merge records; {@code index}
  * selects units; {@code variables} reduce each unit's records; {@code tabulation} sums over units;
@@ -132,15 +132,17 @@ public record Plan(
     MAX,
     FIRST,
     LAST,
-    /** The least difference between the greatest and the least value of {@code spanCount} records. */
+    /**
+     * The least difference between the greatest and the least value of {@code spanCount} records.
+     */
     MIN_SPAN
   }
 
   /**
    * One value for each unit. Expressions are over {@code SharedColumn}, episode and {@code
-   * IndexValue} inputs, and the {@code VariableValue} inputs of earlier variables. Without a passing record, {@code EXISTS}, {@code COUNT} and {@code SUM}
-   * give 0, and the others give any value in {@code range}: a separate {@code EXISTS} variable is
-   * their null flag.
+   * IndexValue} inputs, and the {@code VariableValue} inputs of earlier variables. Without a
+   * passing record, {@code EXISTS}, {@code COUNT} and {@code SUM} give 0, and the others give any
+   * value in {@code range}: a separate {@code EXISTS} variable is their null flag.
    *
    * @param filter includes the window
    * @param excludeIndex whether the unit's own index record is left out

@@ -97,7 +97,7 @@ public final class PlanDigest {
           case MAX -> 4;
           case FIRST -> 5;
           case LAST -> 6;
- case MIN_SPAN -> 7;
+          case MIN_SPAN -> 7;
         });
     putExpressions(variable.filter(), variable.value(), variable.orderKey());
     putBoolean(variable.excludeIndex());
@@ -109,7 +109,7 @@ public final class PlanDigest {
     putList(tabulation.groups(), this::putFactor);
     putList(tabulation.tallies(), this::putTally);
     putList(tabulation.fits(), this::putFit);
- putList(tabulation.periods(), this::putTabulation);
+    putList(tabulation.periods(), this::putTabulation);
   }
 
   private void putFactor(Tabulation.Factor factor) {

@@ -18,8 +18,13 @@ import org.ruvale.query.expression.Expressions;
  *     factor and without fits. The other components then give only the layout of the totals.
  */
 public record Tabulation(
-    Expression filter, List<Factor> groups, List<Tally> tallies, List<ModelFit> fits, List<Tabulation> periods) {
-  public Tabulation(Expression filter, List<Factor> groups, List<Tally> tallies, List<ModelFit> fits) {
+    Expression filter,
+    List<Factor> groups,
+    List<Tally> tallies,
+    List<ModelFit> fits,
+    List<Tabulation> periods) {
+  public Tabulation(
+      Expression filter, List<Factor> groups, List<Tally> tallies, List<ModelFit> fits) {
     this(filter, groups, tallies, fits, List.of());
   }
 
@@ -54,7 +59,12 @@ public record Tabulation(
 
   /** Returns this tabulation with {@code mapping}'s result for its filter and each period's. */
   public Tabulation mapFilters(UnaryOperator<Expression> mapping) {
-    return new Tabulation(mapping.apply(filter), groups, tallies, fits, periods.stream().map(x -> x.mapFilters(mapping)).toList());
+    return new Tabulation(
+        mapping.apply(filter),
+        groups,
+        tallies,
+        fits,
+        periods.stream().map(x -> x.mapFilters(mapping)).toList());
   }
 
   /** Returns the distinct expressions of the filter, the groups, the tallies and the fits. */
@@ -82,7 +92,7 @@ public record Tabulation(
         mapFactors.apply(groups),
         tallies.stream().map(mapTally).toList(),
         fits.stream().map(x -> x.mapExpressions(mapping)).toList(),
- periods.stream().map(x -> x.mapExpressions(mapping)).toList());
+        periods.stream().map(x -> x.mapExpressions(mapping)).toList());
   }
 
   public static int countCells(List<Factor> factors) {

@@ -49,8 +49,8 @@ class PlanDigestTest {
                 PlanDigest.hashPlan(TEXT, createSample(Plan.class)).toString(),
                 PlanDigest.hashFitPass(createSample(FitPass.class)).toString()))
         .containsExactly(
-            "46fd4cc539eb2c4e547c5f6977811455053ba1f7c1a81b647d56cbd12d87d00d",
-            "7893bccdfad8a1241815cffce5caba70a0c76ca12a77d60d8831868d170c8295");
+            "e90c9b5ca710b3c7daacd0fd57759f0f668851940fd9edac826c0c75980e3c9b",
+            "5fe9b8e5cec11cd5dfb0ed100eaea611efc648a1a7a9ef816e6f3f821bca36be");
   }
 
   /** The digest of an expression also orders the operands in the text of a stored column. */
@@ -110,21 +110,23 @@ class PlanDigestTest {
 
   private static final class SampleGenerator {
     private final List<Type> enclosingRecords = new ArrayList<>();
- private int nextValue = 1;
+    private int nextValue = 1;
 
     /** Returns a sample of {@code type}, and then all values that differ from it in one leaf. */
     List<Object> listVariants(Type type) {
       if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
         Type element = list.getActualTypeArguments()[0];
         // A tabulation's periods have no periods of their own.
-        return Collections.frequency(enclosingRecords, element) > 1 ? List.of(List.of()) : listListVariants(element);
+        return Collections.frequency(enclosingRecords, element) > 1
+            ? List.of(List.of())
+            : listListVariants(element);
       }
       Class<?> raw = (Class<?>) type;
       if (raw.isRecord()) {
         enclosingRecords.add(raw);
- List<Object> variants = listRecordVariants(raw);
- enclosingRecords.removeLast();
- return variants;
+        List<Object> variants = listRecordVariants(raw);
+        enclosingRecords.removeLast();
+        return variants;
       }
       if (raw.isEnum()) {
         return List.of((Object[]) raw.getEnumConstants());

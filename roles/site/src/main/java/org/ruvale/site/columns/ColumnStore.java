@@ -108,7 +108,10 @@ public final class ColumnStore {
 
   private void appendRows(RowGroup rowGroup, int start, int count, int chunkRow) {
     valueColumns.forEach((name, column) -> {
-      long[] values = name.equals(ColumnEncoding.BIRTH_MONTH.name()) ? BirthMonths.readBirthMonths(rowGroup) : rowGroup.readValues(name);
+      long[] values =
+          name.equals(ColumnEncoding.BIRTH_MONTH.name())
+              ? BirthMonths.readBirthMonths(rowGroup)
+              : rowGroup.readValues(name);
       long[] defaultValues = name.equals("end_date") ? rowGroup.readValues("start_date") : values;
       column.appendValues(chunkRow, values, defaultValues, start, count);
     });
@@ -122,7 +125,8 @@ public final class ColumnStore {
   }
 
   private void startChunk() {
- valueColumns.put(ColumnEncoding.BIRTH_MONTH.name(), createValueColumn(ColumnEncoding.BIRTH_MONTH));
+    valueColumns.put(
+        ColumnEncoding.BIRTH_MONTH.name(), createValueColumn(ColumnEncoding.BIRTH_MONTH));
     for (Column column : ColumnEncoding.listColumns(dictionary)) {
       if (column.kind() == Kind.CODES) {
         codeColumns.put(

@@ -1,10 +1,10 @@
 package org.ruvale.verification.oracle;
 
-import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.ruvale.verification.oracle.Database.quoteText;
 
+import com.google.common.collect.Sets;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -69,8 +69,12 @@ final class ExpressionTranslator {
   private final Set<String> indexColumns = new TreeSet<>();
 
   ExpressionTranslator(
-      JsonNode query, Map<String, List<String>> networkCodeLists, OccurringCodes codes, Set<String> columnNames) {
-    visibleVariables = Sets.difference(Set.copyOf(query.path("variables").propertyNames()), columnNames);
+      JsonNode query,
+      Map<String, List<String>> networkCodeLists,
+      OccurringCodes codes,
+      Set<String> columnNames) {
+    visibleVariables =
+        Sets.difference(Set.copyOf(query.path("variables").propertyNames()), columnNames);
     hasIndexDate = query.path("index").has("date");
     codeLists = new HashMap<>(networkCodeLists);
     query
@@ -106,7 +110,8 @@ final class ExpressionTranslator {
     for (int index = 0; index < tokens.size(); index++) {
       if (getWord(tokens, index).matches("has_(exact_)?code")) {
         index += tokens.subList(index, tokens.size()).indexOf(")");
-      } else if (visibleVariables.contains(tokens.get(index)) && !getWord(tokens, index + 1).equals("(")) {
+      } else if (visibleVariables.contains(tokens.get(index))
+          && !getWord(tokens, index + 1).equals("(")) {
         names.add(tokens.get(index));
       }
     }
@@ -167,8 +172,7 @@ final class ExpressionTranslator {
     if (expression.isMissingNode()) {
       return "true";
     }
-    List<String> tokens =
-        listTokens(expression.asString());
+    List<String> tokens = listTokens(expression.asString());
     List<String> sql = new ArrayList<>();
     int index = 0;
     while (index < tokens.size()) {
@@ -210,7 +214,9 @@ final class ExpressionTranslator {
             translateName(
                 isEndDate && isNullTested(tokens, index - 1)
                     ? token.replaceFirst("\\w+$", "sent_$0")
-                    : token, namePrefix, indexPrefix));
+                    : token,
+                namePrefix,
+                indexPrefix));
       }
     }
     return "(" + String.join(" ", sql) + ")";

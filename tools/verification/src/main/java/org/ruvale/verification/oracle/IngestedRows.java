@@ -1,7 +1,5 @@
 package org.ruvale.verification.oracle;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
 import static org.ruvale.verification.oracle.Database.quoteText;
 
@@ -11,6 +9,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.ruvale.verification.oracle.ClinicalColumn.Kind;
 
 /**
@@ -42,7 +42,9 @@ final class IngestedRows {
 
   /** Returns the columns that a query can name. */
   Set<String> listColumnNames() {
-    return Stream.concat(dictionary.stream().map(ClinicalColumn::name), Stream.of("age", "site", "principal_diagnosis"))
+    return Stream.concat(
+            dictionary.stream().map(ClinicalColumn::name),
+            Stream.of("age", "site", "principal_diagnosis"))
         .collect(Collectors.toSet());
   }
 

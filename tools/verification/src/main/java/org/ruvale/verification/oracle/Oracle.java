@@ -198,7 +198,8 @@ public final class Oracle implements AutoCloseable {
   }
 
   private QueryTranslator createTranslator(JsonNode query) {
-    return new QueryTranslator(query, new ExpressionTranslator(query, codeLists, codes, rows.listColumnNames()));
+    return new QueryTranslator(
+        query, new ExpressionTranslator(query, codeLists, codes, rows.listColumnNames()));
   }
 
   private List<Stratum> listStrata(QueryTranslator translator, String records) {

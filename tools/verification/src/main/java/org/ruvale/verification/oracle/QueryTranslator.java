@@ -7,15 +7,12 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /** Translates a query document to one SQL statement whose rows are {@link Stratum}s. */
 final class QueryTranslator {
-  
 
   private final JsonNode query;
   private final ExpressionTranslator expressions;

@@ -37,7 +37,8 @@ final class UnitTranslator {
             (name, episodes) -> tables.put(getTableName(name), translateEpisodes(episodes)));
     // Its position is fixed now, and its text once all references to the index record are known.
     tables.put("units0", "");
-    int maxDepth = query.path("variables").propertyNames().stream().mapToInt(this::getDepth).max().orElse(0);
+    int maxDepth =
+        query.path("variables").propertyNames().stream().mapToInt(this::getDepth).max().orElse(0);
     String units = "";
     for (int depth = 0; depth <= maxDepth; depth++) {
       if (depth > 0) {
@@ -75,7 +76,9 @@ final class UnitTranslator {
         continue;
       }
       String alias = "a" + values.size();
-      joins.append("\n  LEFT JOIN (%s) %s USING (unit)".formatted(translateVariable(entry.getValue(), depth), alias));
+      joins.append(
+          "\n  LEFT JOIN (%s) %s USING (unit)"
+              .formatted(translateVariable(entry.getValue(), depth), alias));
       String value =
           switch (entry.getValue().path("aggregate").asString()) {
             case "exists" -> "coalesce(%s.value, false)";
@@ -144,7 +147,11 @@ final class UnitTranslator {
                          (DATE '%2$s' + range::INTEGER * INTERVAL '1 %3$s')::DATE AS first_date
                   FROM range(%4$d))
     """
-        .formatted(units, periods.path("from").asString(), periods.path("every").asString(), periods.path("count").asInt());
+        .formatted(
+            units,
+            periods.path("from").asString(),
+            periods.path("every").asString(),
+            periods.path("count").asInt());
   }
 
   /** A unit is an index record, or else a person. */
@@ -159,9 +166,12 @@ final class UnitTranslator {
       if (isColumnOfUnits(variable.getKey())) {
         String where = expressions.translateIndexExpression(variable.getValue().path("where"));
         String value = expressions.translateIndexExpression(variable.getValue().path("value"));
-        values.append(", CASE WHEN %s THEN %s END AS v_%s".formatted(where, value, variable.getKey()));
+        values.append(
+            ", CASE WHEN %s THEN %s END AS v_%s".formatted(where, value, variable.getKey()));
         if (expressions.isEndDateVariable(variable.getKey())) {
-          values.append(", CASE WHEN %s THEN c_sent_end_date END AS v_sent_%s".formatted(where, variable.getKey()));
+          values.append(
+              ", CASE WHEN %s THEN c_sent_end_date END AS v_sent_%s"
+                  .formatted(where, variable.getKey()));
         }
       }
     }
@@ -198,16 +208,21 @@ final class UnitTranslator {
     }
     boolean isIndex = aggregate.equals("index");
     String rows =
-        "%s WHERE %s".formatted(joinUnits(getSourceTable(isIndex ? query.path("index") : variable), depth), String.join(" AND ", filters));
+        "%s WHERE %s"
+            .formatted(
+                joinUnits(getSourceTable(isIndex ? query.path("index") : variable), depth),
+                String.join(" AND ", filters));
     if (isIndex) {
-      return "SELECT unit, %s AS value, c_sent_end_date AS sent_end_date FROM %s AND row_key = index_key".formatted(value, rows);
+      return "SELECT unit, %s AS value, c_sent_end_date AS sent_end_date FROM %s AND row_key = index_key"
+          .formatted(value, rows);
     }
     if (aggregate.equals("min_span")) {
       return """
       SELECT unit, min(span) AS value FROM (
         SELECT unit, lead(c_start_date, %d) OVER (PARTITION BY unit ORDER BY c_start_date) - c_start_date AS span
         FROM %s) GROUP BY unit
-      """.formatted(variable.path("count").asInt() - 1, rows);
+      """
+          .formatted(variable.path("count").asInt() - 1, rows);
     }
     String reduction =
         switch (aggregate) {
@@ -243,10 +258,16 @@ final class UnitTranslator {
     } else if (window.isObject()) {
       JsonNode anchor = window.path("anchor");
       String date =
-          anchor.asString().matches("(?i)(start|end)_date") ? "anchor_" + anchor.asString() : expressions.translateRecordExpression(anchor);
+          anchor.asString().matches("(?i)(start|end)_date")
+              ? "anchor_" + anchor.asString()
+              : expressions.translateRecordExpression(anchor);
       filters.add(date + " IS NOT NULL");
-      window.optional("from").ifPresent(x -> filters.add("c_start_date - %s >= %d".formatted(date, x.asLong())));
-      window.optional("to").ifPresent(x -> filters.add("c_start_date - %s <= %d".formatted(date, x.asLong())));
+      window
+          .optional("from")
+          .ifPresent(x -> filters.add("c_start_date - %s >= %d".formatted(date, x.asLong())));
+      window
+          .optional("to")
+          .ifPresent(x -> filters.add("c_start_date - %s <= %d".formatted(date, x.asLong())));
     }
     return filters;
   }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 import static org.ruvale.verification.bench.BenchmarkChunks.IS_EHR;
 
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.ruvale.query.simulation.PlaintextRecord;
 import org.ruvale.synthetic.Encounter;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationProfile;
+import org.ruvale.synthetic.SyntheticRecord;
 
 /** Generated persons, from whom the size of a query's cohort in each bucket is estimated. */
 final class CohortSample {
@@ -36,9 +38,7 @@ final class CohortSample {
               Population.DEFAULT_SITES,
               IS_EHR ? PopulationProfile.EHR : PopulationProfile.STANDARD)
           .streamRecords()
-          .collect(
-              groupingBy(
-                  x -> x.truth().personId(), mapping(x -> encodeRecord(x.encounter()), toList())))
+          .collect(groupingBy(x -> x.truth().personId(), mapping(x -> encodeRecord(x), toList())))
           .values();
 
   /** Returns, by slot count, the share of the persons that the plan's selection keeps. */
@@ -66,7 +66,9 @@ final class CohortSample {
   }
 
   /** Has the columns that the load's selections read. */
-  private static PlaintextRecord encodeRecord(Encounter encounter) {
+  private static PlaintextRecord encodeRecord(SyntheticRecord record) {
+    Encounter encounter = record.encounter();
+    LocalDate birthDate = LocalDate.parse(record.truth().identifiers().birthDate());
     var typeColumn = DataDictionary.DEFAULT.findColumn("record_type").orElseThrow();
     List<String> codes =
         Arrays.stream(encounter.diagnoses().split("[;| ]", -1))
@@ -75,8 +77,12 @@ final class CohortSample {
             .toList();
     return new PlaintextRecord(
         Map.of(
-            "record_type", ColumnEncoding.encodeValue(typeColumn, encounter.recordType()),
-            "start_date", encounter.startDate().toEpochDay()),
+            "record_type",
+            ColumnEncoding.encodeValue(typeColumn, encounter.recordType()),
+            "start_date",
+            encounter.startDate().toEpochDay(),
+            ColumnEncoding.BIRTH_MONTH.name(),
+            ColumnEncoding.computeBirthMonth(birthDate)),
         Map.of("diagnoses", codes, "principal_diagnosis", codes.stream().limit(1).toList()));
   }
 }
