@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import org.ruvale.wire.AggregatorCommittee;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -557,7 +558,7 @@ class AggregatorTest {
     return AggregatorEvaluateRequest.newBuilder()
         .setProject(PROJECT)
         .setQueryId(released.get("query_id").asString())
-        .setQuery(readmission)
+        .setQuery(readmission).setCommittee(AggregatorCommittee.newBuilder().addAllOperators(cluster.local.getNetwork().aggregatorOperators()))
         .setEpoch(released.get("epoch").asLong());
   }
 

@@ -363,8 +363,7 @@ class OperationsTest {
       String project, String queryId, String column) {
     return SiteShareRequest.newBuilder()
         .setProject(project)
-        .setQueryId(queryId)
-        .setWatermark(cluster.admin.getControl().readState().getHead("south").getRowCount())
+        .setQueryId(queryId).addAllCommittee(cluster.admin.getNetwork().aggregatorOperators()).setWatermark(cluster.admin.getControl().readState().getHead("south").getRowCount())
         .addColumns(SiteColumnRequest.newBuilder().setColumn(column));
   }
 

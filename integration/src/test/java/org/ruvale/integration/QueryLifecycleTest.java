@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.ruvale.integration.TestCluster.waitUntil;
@@ -255,7 +256,7 @@ class QueryLifecycleTest {
     network.put(
         "order_checksum",
         NetworkConfig.computeOrderChecksum(
-            List.of("north", "south"), complete.getNetwork().aggregatorOperators()));
+            List.of("north", "south"), complete.getNetwork().aggregatorOperators(), Map.of()));
     ConfigFiles.write(file, network);
     return LocalCluster.open(directory);
   }

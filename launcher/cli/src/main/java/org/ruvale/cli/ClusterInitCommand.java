@@ -35,8 +35,10 @@ final class ClusterInitCommand implements Callable<Integer> {
 
   @Mixin NetworkOptions networkOptions;
 
-  @Option(
-      names = "--standby-shares",
+  @Option(names = "--aggregator-operators", paramLabel = "N", defaultValue = "3", description = "3 (default), or 4, of which any three answer queries.")
+  int aggregatorOperatorCount;
+
+  @Option(names = "--standby-shares",
       split = ",",
       paramLabel = "SITE",
       description = "Sites that keep standby shares at the aggregators.")
@@ -69,7 +71,7 @@ final class ClusterInitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterOptions options = new ClusterOptions().setSites(sites).setFirstPort(firstPort);
+    ClusterOptions options = new ClusterOptions().setSites(sites).setFirstPort(firstPort).setAggregatorOperatorCount(aggregatorOperatorCount);
     networkOptions.applyTo(options);
     standbySites.forEach(options::enableStandbyShares);
     nodeCounts.forEach(options::setNodeCount);

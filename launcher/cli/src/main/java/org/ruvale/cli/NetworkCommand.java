@@ -121,6 +121,11 @@ final class NetworkCommand {
     authority.open().editNetwork(editor -> editor.removeNode(name));
   }
 
+  @Command(name = "retire-operator", description = "Remove the workers of one of four aggregator operators; their certificates are revoked.")
+  void retireOperator(@Mixin AuthorityOption authority, @Parameters(paramLabel = "OPERATOR") String name) throws IOException {
+    authority.open().editNetwork(editor -> editor.retireOperator(name));
+  }
+
   @Command(name = "check", description = "Check that nodes can run with a description.")
   void checkNetwork(@Parameters(paramLabel = "FILE") Path networkFile) {
     NetworkConfig network = NetworkConfig.read(networkFile);

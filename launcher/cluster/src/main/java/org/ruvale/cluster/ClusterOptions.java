@@ -1,5 +1,8 @@
 package org.ruvale.cluster;
 
+import org.ruvale.config.ConfigException;
+import org.ruvale.config.AggregatorOperators;
+import org.ruvale.config.Committee;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -50,6 +53,7 @@ public final class ClusterOptions {
               Role.GATEWAY,
               2));
   BigDecimal maxQueryEpsilon = PrivacyLimits.DEFAULT.maxQueryEpsilon();
+  int aggregatorOperatorCount = Committee.SIZE;
   int minCellSize = PrivacyLimits.DEFAULT.minCellSize();
   @Nullable BigDecimal periodEpsilonCap;
 
@@ -79,6 +83,14 @@ public final class ClusterOptions {
 
   public ClusterOptions setNodeCount(Role role, int count) {
     nodeCounts.put(role, count);
+    return this;
+  }
+
+  public ClusterOptions setAggregatorOperatorCount(int count) {
+    if (count < Committee.SIZE || count > AggregatorOperators.MAX_ACTIVE_COUNT) {
+      throw new ConfigException("the count of aggregator operators is " + count + ", expected 3 or 4");
+    }
+    aggregatorOperatorCount = count;
     return this;
   }
 
@@ -179,7 +191,7 @@ public final class ClusterOptions {
         List.of(),
         List.of(),
         List.of(),
-        NetworkConfig.computeOrderChecksum(List.of(), List.of()),
+        null, NetworkConfig.computeOrderChecksum(List.of(), List.of(), Map.of()),
         List.of(),
         dictionary,
         new PrivacyLimits(

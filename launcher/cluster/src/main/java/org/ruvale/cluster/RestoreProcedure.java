@@ -1,5 +1,6 @@
 package org.ruvale.cluster;
 
+import org.ruvale.config.Committee;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
@@ -40,6 +41,7 @@ public record RestoreProcedure(AdminClient admin) {
    * The state of the last restore.
    *
    * @param completeOperators the operators whose workers together have every debit since the backup
+   * @param incompleteOperators the others that have had a worker since the backup
    * @param outdatedWorkers those that stopped before other nodes, or have an older copy of their
    *     disk
    */
@@ -47,6 +49,7 @@ public record RestoreProcedure(AdminClient admin) {
       String phase,
       List<String> awaitedNodes,
       List<String> completeOperators,
+List<String> incompleteOperators,
       List<String> outdatedWorkers,
       long recoveredDebits,
       long recoveredResults,
@@ -71,14 +74,15 @@ public record RestoreProcedure(AdminClient admin) {
     network
         .getNodes(Role.AGGREGATOR)
         .forEach(worker -> operatorsByWorker.put(worker.name(), worker.organization()));
+    Map<Boolean, List<String>> operatorsByCompleteness = network.aggregatorOperators().stream()
+            .filter(operatorsByWorker::containsValue)
+            .collect(Collectors.partitioningBy(operator ->
+                Maps.filterValues(operatorsByWorker, operator::equals).keySet().stream()
+                    .allMatch(worker -> Restores.isJournalComplete(restore, worker))));
     return new Progress(
         Ascii.toLowerCase(restore.getPhase().name()),
         listAwaitedNodes(restore),
-        network.aggregatorOperators().stream()
-            .filter(operator ->
-                Maps.filterValues(operatorsByWorker, operator::equals).keySet().stream()
-                    .allMatch(worker -> Restores.isJournalComplete(restore, worker)))
-            .toList(),
+        operatorsByCompleteness.getOrDefault(true, List.of()), operatorsByCompleteness.getOrDefault(false, List.of()),
         restore.getCompleteNodesList().stream()
             .filter(node ->
                 network.findNode(node).filter(found -> found.role() == Role.AGGREGATOR).isPresent())
@@ -92,11 +96,10 @@ public record RestoreProcedure(AdminClient admin) {
 
   /**
    * Waits for the reports of all nodes but {@code skippedNodes}, and lets the shufflers publish.
-   * Every released query was confirmed by a worker of each operator, so one complete operator
-   * proves all budgets.
+   * Every released query was confirmed by workers of three operators, so all budgets are proven unless three are incomplete.
    *
    * @param confirmedWorkers outdated workers whose disks are not older copies
-   * @param mayExhaustBudgets without a complete operator, exhausts all budgets instead of failing
+   * @param mayExhaustBudgets with three incomplete operators, exhausts all budgets instead of failing
    */
   public void endCollection(
       List<String> skippedNodes,
@@ -120,10 +123,10 @@ public record RestoreProcedure(AdminClient admin) {
               .formatted(String.join(", ", readProgress().awaitedNodes())));
     }
     Progress progress = readProgress(confirmedWorkers);
-    boolean mayLackDebits = progress.completeOperators().isEmpty();
+    boolean mayLackDebits = progress.incompleteOperators().size() >= Committee.SIZE;
     if (mayLackDebits && !mayExhaustBudgets && !progress.phase().equals("finished")) {
       throw new IOException(
-          "debits may be missing, because each operator has a worker that is skipped or removed, or whose journal is corrupt, ends early or is not proven to start before the backup. "
+          "debits may be missing, because each operator of a committee has a worker that is skipped or removed, or whose journal is corrupt, ends early or is not proven to start before the backup. "
               + (progress.outdatedWorkers().isEmpty()
                   ? ""
                   : "The journals of %s may end early: name in --confirm-disks those that were only stopped, and whose disk is neither new nor an older copy. "

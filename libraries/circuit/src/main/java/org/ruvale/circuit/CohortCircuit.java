@@ -1,8 +1,9 @@
 package org.ruvale.circuit;
 
+import org.ruvale.mpc.noise.NoiseKeys;
 import static java.util.Objects.requireNonNull;
 import static org.ruvale.circuit.Stages.assignRoles;
-import static org.ruvale.circuit.Stages.exchangeNoiseKeys;
+import static org.ruvale.circuit.Stages.deriveNoiseKeys;
 import static org.ruvale.circuit.Stages.finishStage;
 
 import com.google.crypto.tink.util.SecretBytes;
@@ -86,14 +87,14 @@ public final class CohortCircuit {
    * @param layoutDigest determines each chunk's persons and their records
    */
   public List<Padding> samplePaddings(
-      Party party, int chunkCount, SecretBytes operatorNoiseKey, byte[] layoutDigest) {
+      Party party, int chunkCount, NoiseKeys operatorKeys, byte[] layoutDigest) {
     CapacityNoise noise = requireNonNull(plan.selection()).capacityNoise();
     List<Padding> paddings =
         LocalReplay.runProtocol(
             party,
             nested -> {
-              PairKeys keys =
-                  exchangeNoiseKeys(nested, plan, PADDING_LABEL, operatorNoiseKey, layoutDigest);
+              NoiseKeys keys =
+                  deriveNoiseKeys( plan, PADDING_LABEL, operatorKeys, layoutDigest);
               return Padding.sample(
                   nested, keys, noise.scale(), noise.offset(), noise.width(), chunkCount);
             },

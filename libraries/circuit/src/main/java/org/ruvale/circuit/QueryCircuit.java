@@ -1,7 +1,8 @@
 package org.ruvale.circuit;
 
+import org.ruvale.mpc.noise.NoiseKeys;
 import static org.ruvale.circuit.Stages.assignRoles;
-import static org.ruvale.circuit.Stages.exchangeNoiseKeys;
+import static org.ruvale.circuit.Stages.deriveNoiseKeys;
 import static org.ruvale.circuit.Stages.finishStage;
 
 import com.google.common.collect.Sets;
@@ -227,7 +228,7 @@ public final class QueryCircuit {
    * ReleaseCircuit#release}, and by the pass.
    */
   public long[] sampleFitNoise(
-      Party party, FitPass pass, SecretBytes operatorNoiseKey, byte[] epochContentDigest) {
+      Party party, FitPass pass, NoiseKeys operatorKeys, byte[] epochContentDigest) {
     byte[] dataDigest = Bytes.concat(pass.computeDigest().asBytes(), epochContentDigest);
     double[] sigmas = pass.listSigmas();
     long[] noise =
@@ -236,7 +237,7 @@ public final class QueryCircuit {
             nested ->
                 DiscreteGaussian.sampleEach(
                     nested,
-                    exchangeNoiseKeys(nested, plan, FIT_NOISE_LABEL, operatorNoiseKey, dataDigest),
+                    deriveNoiseKeys( plan, FIT_NOISE_LABEL, operatorKeys, dataDigest),
                     sigmas));
     return finishStage(party, noise, EnumSet.of(SelfTest.NOISE, SelfTest.GAUSSIAN_NOISE));
   }

@@ -1,7 +1,8 @@
 package org.ruvale.circuit;
 
+import org.ruvale.mpc.noise.NoiseKeys;
 import static com.google.common.base.Preconditions.checkArgument;
-import static org.ruvale.circuit.Stages.exchangeNoiseKeys;
+import static org.ruvale.circuit.Stages.deriveNoiseKeys;
 import static org.ruvale.circuit.Stages.finishStage;
 
 import com.google.crypto.tink.util.SecretBytes;
@@ -31,14 +32,13 @@ public final class ReleaseCircuit {
   }
 
   /**
-   * Returns additive shares of the noise of {@link #release}. It is a function of the three
-   * operators' keys, the plan's digest and {@code epochContentDigest}, so it can be sampled beside
+   * Returns additive shares of the noise of {@link #release}. It is a function of the three noise keys, the plan's digest and {@code epochContentDigest}, so it can be sampled beside
    * the batches.
    *
-   * @param operatorNoiseKey a long-lived key that only this party's operator knows
+   * @param operatorKeys the two long-lived keys of this party's operator
    */
   public long[] sampleReleaseNoise(
-      Party party, SecretBytes operatorNoiseKey, byte[] epochContentDigest) {
+      Party party, NoiseKeys operatorKeys, byte[] epochContentDigest) {
     long[] noise =
         LocalReplay.computeSums(
             party,
@@ -46,15 +46,14 @@ public final class ReleaseCircuit {
                 new ReleaseProgram(plan)
                     .sampleNoise(
                         nested,
-                        exchangeNoiseKeys(
-                            nested, plan, NOISE_LABEL, operatorNoiseKey, epochContentDigest)));
+                        deriveNoiseKeys( plan, NOISE_LABEL, operatorKeys, epochContentDigest)));
     return finishStage(party, noise, EnumSet.of(SelfTest.NOISE, SelfTest.GAUSSIAN_NOISE));
   }
 
   /** Runs {@link #sampleReleaseNoise}, and then the release. */
   public SharedPlane release(
-      Party party, long[] partial, SecretBytes operatorNoiseKey, byte[] epochContentDigest) {
-    return release(party, partial, sampleReleaseNoise(party, operatorNoiseKey, epochContentDigest));
+      Party party, long[] partial, NoiseKeys operatorKeys, byte[] epochContentDigest) {
+    return release(party, partial, sampleReleaseNoise(party, operatorKeys, epochContentDigest));
   }
 
   /**

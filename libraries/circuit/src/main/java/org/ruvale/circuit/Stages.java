@@ -1,5 +1,7 @@
 package org.ruvale.circuit;
 
+import com.google.common.primitives.Bytes;
+import org.ruvale.mpc.noise.NoiseKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -30,15 +32,7 @@ final class Stages {
   }
 
   /** Returns keys that are a function of the operators' keys and the other arguments alone. */
-  static PairKeys exchangeNoiseKeys(
-      Party party, Plan plan, String label, SecretBytes operatorNoiseKey, byte[] dataDigest) {
-    return party.exchangeKeys(
-        Hashing.hmacSha256(operatorNoiseKey.toByteArray(InsecureSecretKeyAccess.get()))
-            .newHasher()
-            .putString(label, UTF_8)
-            .putBytes(plan.digest().asBytes())
-            .putBytes(dataDigest)
-            .hash()
-            .asBytes());
+  static NoiseKeys deriveNoiseKeys(Plan plan, String label, NoiseKeys operatorKeys, byte[] dataDigest) {
+ return operatorKeys.deriveKeys(Bytes.concat(label.getBytes(UTF_8), plan.digest().asBytes(), dataDigest));
   }
 }

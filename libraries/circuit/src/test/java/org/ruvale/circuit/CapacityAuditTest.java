@@ -1,5 +1,6 @@
 package org.ruvale.circuit;
 
+import org.ruvale.mpc.noise.NoiseKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.crypto.tink.util.SecretBytes;
@@ -100,7 +101,7 @@ class CapacityAuditTest {
               List.of(new QueryCircuit.SelectedChunk(chunk, index == 0 ? memberCount : 0)),
               new QueryCircuit(plan, index)
                   .getCohort()
-                  .samplePaddings(party, 1, TestRuns.createKey(index), new byte[1]));
+                  .samplePaddings(party, 1, TestRuns.createKeys(index), new byte[1]));
         })
         .getFirst()
         .getFirst()
@@ -111,7 +112,7 @@ class CapacityAuditTest {
     return new InMemoryNetwork()
         .runParties(party -> {
           int index = party.getIndex();
-          SecretBytes key = TestRuns.createKey(index == partyWithOtherKey ? 9 : index);
+          NoiseKeys key = TestRuns.createKeys(index, x -> x == partyWithOtherKey ? 9 : x);
           return party.openSums(
               listShares(
                   new QueryCircuit(plan, index)
@@ -132,7 +133,7 @@ class CapacityAuditTest {
                   listShares(
                       Padding.sample(
                           party,
-                          party.exchangeKeys(key),
+                          new NoiseKeys(party.exchangeKeys(key)),
                           scaleFactor * noise.scale(),
                           noise.offset(),
                           noise.width(),

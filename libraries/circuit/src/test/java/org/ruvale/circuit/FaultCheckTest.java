@@ -101,7 +101,7 @@ class FaultCheckTest {
                   totals[0] ^= party.getIndex() == 1 ? 1L << 20 : 0;
                   return circuit
                       .getRelease()
-                      .release(party, totals, TestRuns.createKey(party.getIndex()), DIGEST);
+                      .release(party, totals, TestRuns.createKeys(party.getIndex()), DIGEST);
                 }))
         .isInstanceOf(CorruptShareException.class);
   }
@@ -172,7 +172,7 @@ class FaultCheckTest {
           long[] totals = circuit.evaluateJobs(party, jobs, 0).totals();
           return circuit
               .getRelease()
-              .release(party, totals, TestRuns.createKey(party.getIndex()), DIGEST)
+              .release(party, totals, TestRuns.createKeys(party.getIndex()), DIGEST)
               .own();
         };
     long[] expected = computeOutput(new InMemoryNetwork(), evaluate, 0, -1);

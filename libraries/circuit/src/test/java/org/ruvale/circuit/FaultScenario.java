@@ -89,7 +89,7 @@ public final class FaultScenario implements BiFunction<Integer, FaultInjector, l
                   chunk, new Route(routeIndex % 2 == 0 ? null : schedule, stage), capacity, 1);
             });
     BatchResult result = circuit.evaluateJobs(party, jobs, 0);
-    var key = TestRuns.createKey(party.getIndex());
+    var key = TestRuns.createKeys(party.getIndex());
     if (pass == null) {
       var output = circuit.getRelease().release(party, result.totals(), key, DIGEST);
       return List.of(output.own(), output.previous());

@@ -120,7 +120,7 @@ class FitAuditTest {
           long[] noise =
               circuits
                   .get(index)
-                  .sampleFitNoise(party, pass, TestRuns.createKey((byte) index), epochDigest);
+                  .sampleFitNoise(party, pass, TestRuns.createKeys(index), epochDigest);
           long[] shares = index == 0 ? totals : new long[totals.length];
           return QueryCircuit.openFitPass(party, pass, SumChecksum.appendChecksum(shares), noise);
         })

@@ -112,7 +112,7 @@ class MaskingTest {
         buckets.stream().map(bucket -> bucket.createChunk(plan, index, 1)).toList();
     circuit.listDerivations().forEach(derivation -> derivation.derive(party, chunks.getLast()));
     long[] partial = circuit.evaluateJobs(party, planJobs(party, circuit, chunks), 0).totals();
-    circuit.getRelease().release(party, partial, TestRuns.createKey(index), new byte[1]);
+    circuit.getRelease().release(party, partial, TestRuns.createKeys(index), new byte[1]);
   }
 
   /** Takes the larger chunk along every route, with each party in each role of a shuffle. */

@@ -1,5 +1,6 @@
 package org.ruvale.circuit;
 
+import org.ruvale.mpc.noise.NoiseKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.query.expression.Expressions.FALSE;
 
@@ -204,7 +205,7 @@ class PrivacyAuditTest {
               Arrays.fill(key, (byte) party.getIndex());
               long[] share = party.getIndex() == 0 ? totals : new long[totals.length];
               return program
-                  .evaluate(party, share, program.sampleNoise(party, party.exchangeKeys(key)))
+                  .evaluate(party, share, program.sampleNoise(party, new NoiseKeys(party.exchangeKeys(key))))
                   .own();
             });
     return IntStream.range(0, shares.getFirst().length)

@@ -181,7 +181,7 @@ class ReleaseTest {
           new InMemoryNetwork()
               .runParties(party -> {
                 QueryCircuit circuit = new QueryCircuit(noiseOnly, party.getIndex());
-                SecretBytes key = TestRuns.createKey(KEY_BYTES[party.getIndex()]);
+                var key = TestRuns.createKeys(party.getIndex(), x -> KEY_BYTES[x]);
                 return circuit
                     .getRelease()
                     .release(party, new long[circuit.getPartialLength()], key, new byte[1])
@@ -227,7 +227,7 @@ class ReleaseTest {
                         party,
                         SumChecksum.appendChecksum(
                             List.of(first, second, third).get(party.getIndex())),
-                        TestRuns.createKey(keyBytes[party.getIndex()]),
+                        TestRuns.createKeys(party.getIndex(), x -> keyBytes[x]),
                         new byte[] {(byte) epoch})
                     .own());
     assertThat(shares).allMatch(share -> LongStream.of(share).noneMatch(word -> word == 0));

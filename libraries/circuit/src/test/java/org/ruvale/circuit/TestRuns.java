@@ -1,5 +1,11 @@
 package org.ruvale.circuit;
 
+import org.ruvale.mpc.party.Peer;
+import org.ruvale.mpc.party.PairKeys;
+import java.util.function.IntUnaryOperator;
+import java.util.function.IntFunction;
+import java.util.Arrays;
+import org.ruvale.mpc.noise.NoiseKeys;
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
@@ -20,11 +26,17 @@ import org.ruvale.query.plan.Plan;
 final class TestRuns {
   private TestRuns() {}
 
-  static SecretBytes createKey(int value) {
-    return SecretBytes.copyFrom(new byte[] {(byte) value}, InsecureSecretKeyAccess.get());
-  }
+  static NoiseKeys createKeys(int partyIndex) {
+ return createKeys(partyIndex, index -> index);
+}
 
-  static List<ChunkJob> planDenseJobs(Party party, QueryCircuit circuit, List<Chunk> chunks) {
+/** Returns a party's two of the three keys that {@code getKeyByte} gives. */
+static NoiseKeys createKeys(int partyIndex, IntUnaryOperator getKeyByte) {
+ IntFunction<byte[]> createKey = index -> Arrays.copyOf(new byte[] {(byte) getKeyByte.applyAsInt(index)}, PairKeys.KEY_BYTES);
+ return new NoiseKeys(new PairKeys(createKey.apply(partyIndex), createKey.apply(Peer.PREVIOUS.getIndex(partyIndex))));
+}
+
+static List<ChunkJob> planDenseJobs(Party party, QueryCircuit circuit, List<Chunk> chunks) {
     return circuit.getCohort().selectPersons(party, chunks, 0).stream()
         .map(selected -> ChunkJob.createDense(selected.chunk()))
         .toList();
@@ -37,7 +49,7 @@ final class TestRuns {
       List<Chunk> chunks,
       BiFunction<Chunk, Capacity, ChunkJob> createJob) {
     List<SelectedChunk> selected = circuit.getCohort().selectPersons(party, chunks, 0);
-    SecretBytes operatorKey = createKey(party.getIndex());
+    NoiseKeys operatorKey = createKeys(party.getIndex());
     List<Padding> paddings =
         circuit.getCohort().samplePaddings(party, chunks.size(), operatorKey, new byte[1]);
     List<Capacity> capacities = CohortCircuit.openCapacities(party, selected, paddings);

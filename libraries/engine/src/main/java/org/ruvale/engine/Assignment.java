@@ -1,5 +1,7 @@
 package org.ruvale.engine;
 
+import org.ruvale.wire.AggregatorEvaluateRequest;
+import org.ruvale.config.Committee;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -20,22 +22,23 @@ import org.ruvale.wire.AggregatorTriple;
  * @param triples the workers of each, in party order; a lease has one triple
  * @param tripleIndex that of this worker's triple
  */
-public record Assignment(List<List<NodeDescriptor>> triples, int tripleIndex, int partyIndex) {
+public record Assignment(Committee committee, List<List<NodeDescriptor>> triples, int tripleIndex, int partyIndex) {
   /**
-   * Checks that each triple has one worker of each operator, so that no request can route two
+   * Checks that each triple has one worker of each operator of the attempt's committee, so that no request can route two
    * shares to one operator, or any share to another role.
    *
    * @throws SessionFailure naming a worker that {@code network} lacks, so that a retry avoids it
    */
   static Assignment create(
-      List<AggregatorTriple> requested, NodeDescriptor self, NetworkConfig network) {
+      AggregatorEvaluateRequest attempt, List<AggregatorTriple> requested, NodeDescriptor self, NetworkConfig network) {
+Committee committee = getCommittee(attempt, self, network);
     List<List<NodeDescriptor>> triples = new ArrayList<>();
     Set<String> names = new HashSet<>();
     int tripleIndex = -1;
     for (AggregatorTriple triple : requested) {
       triples.add(
           IntStream.range(0, Party.COUNT)
-              .mapToObj(party -> getWorker(triple, party, self, network))
+              .mapToObj(party -> getWorker(committee, triple, party, self, network))
               .toList());
       triple.getWorkersList().forEach(x -> checkRequest(names.add(x), x + " is in two triples"));
       if (triple.getWorkersList().contains(self.name())) {
@@ -44,12 +47,18 @@ public record Assignment(List<List<NodeDescriptor>> triples, int tripleIndex, in
     }
     checkRequest(tripleIndex >= 0, "no triple names " + self.name());
     return new Assignment(
-        triples, tripleIndex, network.aggregatorOperators().indexOf(self.organization()));
-  }
+        committee, triples, tripleIndex, committee.getPartyIndex(self.organization())); }
+
+/** Returns the attempt's committee, which must be one of {@code network} with {@code self}. */
+static Committee getCommittee(AggregatorEvaluateRequest attempt, NodeDescriptor self, NetworkConfig network) {
+ List<String> operators = attempt.getCommittee().getOperatorsList();
+ return network.getOperators().findCommittee(operators).filter(_ -> operators.contains(self.organization()))
+   .orElseThrow(() -> SessionFailure.forWorker(self.name(), "is in no committee %s in version %d of the network description".formatted(operators, network.version())));
+}
 
   /** Returns the triple's worker at {@code partyIndex}, which must be one of that operator. */
   static NodeDescriptor getWorker(
-      AggregatorTriple triple, int partyIndex, NodeDescriptor self, NetworkConfig network) {
+      Committee committee, AggregatorTriple triple, int partyIndex, NodeDescriptor self, NetworkConfig network) {
     checkRequest(triple.getWorkersCount() == Party.COUNT, "a triple needs three workers");
     String name = triple.getWorkers(partyIndex);
     NodeDescriptor worker =
@@ -60,7 +69,7 @@ public record Assignment(List<List<NodeDescriptor>> triples, int tripleIndex, in
                     name,
                     "is not in version %d of the network description, which %s has"
                         .formatted(network.version(), self.name())));
-    String operator = network.aggregatorOperators().get(partyIndex);
+    String operator = committee.operators().get(partyIndex);
     checkRequest(
         worker.role() == Role.AGGREGATOR && worker.organization().equals(operator),
         name + " is not a worker of " + operator);

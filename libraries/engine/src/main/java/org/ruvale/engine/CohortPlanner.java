@@ -1,5 +1,6 @@
 package org.ruvale.engine;
 
+import org.ruvale.mpc.noise.NoiseKeys;
 import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -30,11 +31,11 @@ record CohortPlanner(LeasedChunks leased, QueryCircuit circuit) {
   }
 
   /** Samples for the whole layout, so that a chunk's padding does not depend on the leases. */
-  List<Padding> samplePaddings(Party party, SecretBytes operatorNoiseKey) {
+  List<Padding> samplePaddings(Party party, NoiseKeys operatorKeys) {
     return circuit
         .getCohort()
         .samplePaddings(
-            party, leased.layoutChunkCount(), operatorNoiseKey, leased.chunkingDigest().asBytes());
+            party, leased.layoutChunkCount(), operatorKeys, leased.chunkingDigest().asBytes());
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.ruvale.engine;
 
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Committee;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
@@ -28,8 +30,7 @@ import org.ruvale.wire.ControlWatermark;
  * @param digest equal on all workers of the attempt, or else it fails
  */
 public record LoadedQuery(
-    AggregatorEvaluateRequest request,
-    Plan plan,
+    AggregatorEvaluateRequest request, Committee committee, Plan plan,
     ControlEpoch epoch,
     CompiledQuery compiled,
     QueryCircuit circuit,
@@ -42,7 +43,8 @@ public record LoadedQuery(
       CompiledQuery compiled,
       ControlEpoch epoch,
       NetworkConfig network,
-      int partyIndex) {
+      NodeDescriptor self) {
+Committee committee = Assignment.getCommittee(request, self, network);
     Plan plan = compiled.plan();
     List<ControlWatermark> watermarks = new ArrayList<>();
     BitSet excludedSites = new BitSet();
@@ -64,12 +66,11 @@ public record LoadedQuery(
             .putString(excludedSites.toString(), UTF_8)
             .putBytes(request.toByteArray())
             .hash();
-    return new LoadedQuery(
-        request,
+    return new LoadedQuery(request, committee,
         plan,
         epoch,
         compiled,
-        new QueryCircuit(plan, partyIndex),
+        new QueryCircuit(plan, committee.getPartyIndex(self.organization())),
         plan.columns().stream().map(Column::create).toList(),
         List.copyOf(watermarks),
         excludedSites,

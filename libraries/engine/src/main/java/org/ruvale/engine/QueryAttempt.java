@@ -1,5 +1,6 @@
 package org.ruvale.engine;
 
+import org.ruvale.wire.AggregatorEvaluateRequest;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.List;
@@ -35,7 +36,7 @@ public final class QueryAttempt {
   private final ShareSource shares;
   private final CompletableFuture<Boolean> debitAnnounced = new CompletableFuture<>();
   private final Supplier<CompletableFuture<ControlQuery>> debit;
-  private final String queryId;
+  private final AggregatorEvaluateRequest request;
   private final Map<Long, SessionLinks> linksById = new ConcurrentHashMap<>();
   private final Map<Long, LeaseSession> leasesById = new ConcurrentHashMap<>();
 
@@ -43,12 +44,12 @@ public final class QueryAttempt {
 
   public QueryAttempt(
       Worker worker,
-      String queryId,
+      AggregatorEvaluateRequest request,
       CompletableFuture<LoadedQuery> query,
       ShareSource shares,
       GatewayLink call) {
     this.worker = worker;
-    this.queryId = queryId;
+    this.request = request;
     this.query = query;
     this.shares = shares;
     this.call = call;
@@ -108,8 +109,7 @@ public final class QueryAttempt {
           List<NodeDescriptor> rowOwners =
               lease.getRowOwnersList().stream()
                   .map(x ->
-                      Assignment.getWorker(
-                          x,
+                      Assignment.getWorker(session.assignment().committee(), x,
                           session.assignment().partyIndex(),
                           worker.self(),
                           worker.network().get()))
@@ -151,8 +151,8 @@ public final class QueryAttempt {
       long id, List<AggregatorTriple> triples, Function<Session, Runnable> createSteps) {
     Session session;
     try {
-      Assignment assignment = Assignment.create(triples, worker.self(), worker.network().get());
-      session = Session.open(worker, id, assignment, queryId);
+      Assignment assignment = Assignment.create(request, triples, worker.self(), worker.network().get());
+      session = Session.open(worker, id, assignment, request.getQueryId());
     } catch (SessionFailure e) {
       sendFailure(id, e);
       return;

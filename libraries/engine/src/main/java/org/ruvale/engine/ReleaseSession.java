@@ -85,7 +85,7 @@ record ReleaseSession(
             query
                 .circuit()
                 .getRelease()
-                .sampleReleaseNoise(party, session.worker().noiseKey(), contentDigest));
+                .sampleReleaseNoise(party, session.worker().getNoiseKeys(query), contentDigest));
   }
 
   private Optional<SharedPlane> appendFits(

@@ -40,7 +40,7 @@ final class ShareInventory {
     for (Derivation derivation : derivations) {
       itemDigests.add(Hashing.sha256().hashString("derivation " + derivation.getKey(), UTF_8));
     }
-    itemDigests.replaceAll(item -> addAbsentSites(item, leased.query().epoch()));
+    itemDigests.replaceAll(item -> addContext(item, leased.query()));
     for (Slice slice : leased.listSlices()) {
       firstIndexBySlice.put(slice, keys.size());
       itemDigests.forEach(
@@ -53,12 +53,13 @@ final class ShareInventory {
   }
 
   /**
-   * A segment can outlive a site's exclusion from the network. The site's rows in it are then not
+   * Each committee has its own shares. A segment can outlive a site's exclusion from the network. The site's rows in it are then not
    * fetched, so those shares must not answer an epoch in which the rows are live.
    */
-  private static HashCode addAbsentSites(HashCode item, ControlEpoch epoch) {
+  private static HashCode addContext(HashCode item, LoadedQuery query) {
     Hasher hasher = Hashing.sha256().newHasher().putBytes(item.asBytes());
-    epoch.getWatermarksList().stream()
+    hasher.putString(query.committee().getName(), UTF_8).putByte((byte) 0);
+query.epoch().getWatermarksList().stream()
         .filter(ControlWatermark::getExcluded)
         .forEach(site -> hasher.putString(site.getSite(), UTF_8).putByte((byte) 0));
     return hasher.hash();

@@ -1,5 +1,7 @@
 package org.ruvale.engine;
 
+import org.ruvale.mpc.noise.Substitution;
+import org.ruvale.mpc.noise.NoiseKeys;
 import com.google.crypto.tink.util.SecretBytes;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
@@ -19,7 +21,6 @@ import org.slf4j.LoggerFactory;
  * @param network returns the current network description
  * @param computeThreads starts each task at once on a platform thread; the leaders bound their
  *     count
- * @param noiseKey the operator's long-lived contribution to all noise
  */
 public record Worker(
     NodeDescriptor self,
@@ -32,7 +33,7 @@ public record Worker(
     WorkerLoad load,
     DebitSource debits,
     Executor computeThreads,
-    SecretBytes noiseKey,
+    NoiseKeySource noiseKeys,
     MeterRegistry metrics) {
   private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
 
@@ -40,8 +41,12 @@ public record Worker(
     return self.name();
   }
 
-  /**
-   * Returns what the peers and the gateway are told of an error, whose details stay in the log. A
+  NoiseKeys getNoiseKeys(LoadedQuery query) {
+ return new NoiseKeys(noiseKeys.getKeys(), Substitution.create(query.committee().shareIndexes()));
+}
+
+/**
+ * Returns what the peers and the gateway are told of an error, whose details stay in the log. A
    * corrupt share empties the caches, so that the rerun has fresh shares on all three workers.
    */
   public SessionFailure handleFailure(Throwable error) {

@@ -1,5 +1,6 @@
 package org.ruvale.engine;
 
+import org.ruvale.config.Committee;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.HashCode;
@@ -45,8 +46,7 @@ class ShareInventoryTest {
     return new ShareInventory(
         cache,
         new LeasedChunks(
-            new LoadedQuery(
-                null, null, epoch.build(), null, null, columns, null, new BitSet(), null),
+            new LoadedQuery(null, new Committee(List.of("a", "b", "c"), List.of(0, 1, 2)), null, epoch.build(), null, null, columns, null, new BitSet(), null),
             chunks,
             1,
             64,

@@ -1,5 +1,6 @@
 package org.ruvale.config;
 
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -24,8 +25,10 @@ import tools.jackson.databind.JsonNode;
  * @param revocationLists those serial numbers for clients, as a PEM list that each authority has
  *     signed; null without any, and before format version 3
  * @param sites the site names; a site's index in this append-only list is its position
- * @param aggregatorOperators the three aggregator organizations, in party order
- * @param orderChecksum detects a manual edit of the two lists; null in format version 1
+ * @param aggregatorOperators all that the network has had, in the order of admission; see {@link
+ *     #getOperators}
+ * @param aggregatorShareIndexes of the operators after the first three; null without any
+ * @param orderChecksum detects a manual edit of the three fields above; null in format version 1
  * @param settings network-wide settings, by role label
  */
 public record NetworkConfig(
@@ -37,6 +40,7 @@ public record NetworkConfig(
     List<Organization> organizations,
     List<String> sites,
     List<String> aggregatorOperators,
+    @Nullable Map<String, Integer> aggregatorShareIndexes,
     @Nullable String orderChecksum,
     List<NodeDescriptor> nodes,
     DataDictionary dictionary,
@@ -57,12 +61,19 @@ public record NetworkConfig(
     return network;
   }
 
-  /** Returns the {@link #orderChecksum} of these lists. */
-  public static String computeOrderChecksum(List<String> sites, List<String> aggregatorOperators) {
-    return Hashing.sha256()
-        .hashString(String.join(",", sites) + ";" + String.join(",", aggregatorOperators), UTF_8)
-        .toString()
-        .substring(0, 16);
+  /** Returns the {@link #orderChecksum} of these fields. */
+  public static String computeOrderChecksum(List<String> sites, List<String> aggregatorOperators, Map<String, Integer> shareIndexes) {
+    String text = String.join(",", sites) + ";" + String.join(",", aggregatorOperators) + (shareIndexes.isEmpty() ? "" : ";" + new TreeMap<>(shareIndexes));
+    return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 16);
+  }
+
+  /** Returns the {@link #aggregatorShareIndexes}, which are empty for three operators. */
+  public Map<String, Integer> getLaterShareIndexes() {
+    return aggregatorShareIndexes == null ? Map.of() : aggregatorShareIndexes;
+  }
+
+  public AggregatorOperators getOperators() {
+    return new AggregatorOperators(aggregatorOperators, getLaterShareIndexes(), nodes);
   }
 
   /**
@@ -78,8 +89,7 @@ public record NetworkConfig(
         revocationLists,
         organizations,
         sites,
-        aggregatorOperators,
-        orderChecksum,
+        aggregatorOperators, aggregatorShareIndexes, orderChecksum,
         nodes,
         dictionary.isExtensionOf(other.dictionary) ? dictionary : other.dictionary,
         privacy,

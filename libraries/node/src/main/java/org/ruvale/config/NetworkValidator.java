@@ -1,5 +1,6 @@
 package org.ruvale.config;
 
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.FormatMethod;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -102,7 +103,7 @@ public final class NetworkValidator {
         NetworkConfig.FORMAT_VERSION);
     check(
         (network.formatVersion() == 1 && network.orderChecksum() == null)
-            || NetworkConfig.computeOrderChecksum(network.sites(), network.aggregatorOperators())
+            || NetworkConfig.computeOrderChecksum(network.sites(), network.aggregatorOperators(), network.getLaterShareIndexes())
                 .equals(network.orderChecksum()),
         "sites and aggregator_operators do not match order_checksum. Stored data refers to their order: undo the edit, and add members only with 'ruvale network admit'");
   }
@@ -112,6 +113,7 @@ public final class NetworkValidator {
     checkUniqueNames("organizations", organizations);
     checkUniqueNames("sites", network.sites());
     checkUniqueNames("aggregator_operators", network.aggregatorOperators());
+    checkShareIndexes();
     checkUniqueNames("nodes", network.nodes().stream().map(NodeDescriptor::name).toList());
     for (NodeDescriptor node : network.nodes()) {
       check(
@@ -119,6 +121,23 @@ public final class NetworkValidator {
           "node %s names the unknown organization %s",
           node.name(),
           node.organization());
+    }
+  }
+
+  private void checkShareIndexes() {
+    AggregatorOperators operators = network.getOperators();
+    check(
+        operators.listActive().size() <= AggregatorOperators.MAX_ACTIVE_COUNT,
+        "%s run aggregator nodes, expected at most %d organizations. Run 'ruvale network retire-operator' first",
+        operators.listActive(), AggregatorOperators.MAX_ACTIVE_COUNT);
+    for (String operator : network.aggregatorOperators()) {
+      int shareIndex = operators.getShareIndex(operator);
+      check(shareIndex >= 0 && shareIndex < Committee.SIZE, "aggregator_share_indexes needs a value from 0 to 2 for %s", operator);
+    }
+    for (int shareIndex = 0; shareIndex < Committee.SIZE; shareIndex++) {
+      check(operators.listActive(shareIndex).size() < Committee.SIZE,
+          "%s all have share index %d, so together they lack a noise key",
+          operators.listActive(shareIndex), shareIndex);
     }
   }
 
@@ -147,9 +166,9 @@ public final class NetworkValidator {
         getOperators(Role.SITE).equals(Set.copyOf(network.sites())),
         "sites must list exactly the organizations of the site nodes");
     check(
-        network.aggregatorOperators().size() == 3
-            && getOperators(Role.AGGREGATOR).equals(Set.copyOf(network.aggregatorOperators())),
-        "aggregator_operators must list three organizations, those of the aggregator nodes");
+        getOperators(Role.AGGREGATOR).size() >= Committee.SIZE
+            && network.aggregatorOperators().containsAll(getOperators(Role.AGGREGATOR)),
+        "aggregator_operators must list three organizations or more, with those of the aggregator nodes");
     for (String site : network.sites()) {
       check(network.getNodes(Role.SITE, site).size() >= 2, "site %s needs two replicas", site);
     }
@@ -177,13 +196,13 @@ public final class NetworkValidator {
     check(count >= minimum, "%d %s nodes, expected at least %d", count, role.getLabel(), minimum);
   }
 
-  /** Sites, the linkage operator, and shuffler and aggregator operators must be disjoint. */
+  /** Sites, the linkage operator, and shuffler and aggregator operators must be disjoint. A retired operator still knows the layouts. */
   private void checkTrustBoundaries() {
     Set<String> seen = new HashSet<>();
     Stream.of(
             getOperators(Role.SITE),
             getOperators(Role.LINKER),
-            getOperators(Role.SHUFFLER, Role.AGGREGATOR))
+            Sets.union(getOperators(Role.SHUFFLER, Role.AGGREGATOR), Set.copyOf(network.aggregatorOperators())))
         .flatMap(Set::stream)
         .forEach(organization ->
             check(

@@ -1,5 +1,6 @@
 package org.ruvale.node;
 
+import java.util.Collections;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,8 +85,9 @@ final class NetworkFile implements Supplier<NetworkConfig> {
         || !next.sites().subList(0, siteCount).equals(current.sites())) {
       throw new ConfigException("sites may only be appended");
     }
-    if (!next.aggregatorOperators().equals(current.aggregatorOperators())) {
-      throw new ConfigException("aggregator_operators cannot change");
+    if (Collections.indexOfSubList(next.aggregatorOperators(), current.aggregatorOperators()) != 0
+        || !next.getLaterShareIndexes().entrySet().containsAll(current.getLaterShareIndexes().entrySet())) {
+      throw new ConfigException("aggregator_operators may only be appended, and keep their share indexes");
     }
   }
 }

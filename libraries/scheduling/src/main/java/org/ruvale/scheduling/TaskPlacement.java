@@ -1,5 +1,6 @@
 package org.ruvale.scheduling;
 
+import com.google.common.collect.Maps;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
 
@@ -35,11 +36,16 @@ public final class TaskPlacement {
   private final List<List<String>> homesByTask;
 
   public TaskPlacement(List<String> triples) {
-    this.triples = List.copyOf(triples);
+    this(Maps.toMap(triples, triple -> triple));
+  }
+
+  /** Places the tasks as if each triple had its key as its name. */
+  public TaskPlacement(Map<String, String> keysByTriple) {
+    triples = List.copyOf(keysByTriple.keySet());
     homesByTask =
         IntStream.range(0, TASK_COUNT)
             .mapToObj(task ->
-                triples.stream().collect(Comparators.greatest(HOME_COUNT, compareScores(task))))
+                triples.stream().collect(Comparators.greatest(HOME_COUNT, Comparator.comparing(keysByTriple::get, compareScores(task)))))
             .toList();
   }
 

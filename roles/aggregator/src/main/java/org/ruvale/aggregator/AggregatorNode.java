@@ -56,7 +56,8 @@ public final class AggregatorNode implements RoleServer {
   private final LedgerJournal debits;
   private final QueryLoader queryLoader;
   private final RowSources rowSources;
-  private final Worker worker;
+  private final NoiseKeyExchange noiseKeys;
+private final Worker worker;
   private final WarmUp warmUp;
   private final ExecutorService computeThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("compute-", 0).daemon().factory());
@@ -114,7 +115,8 @@ public final class AggregatorNode implements RoleServer {
     standby = new StandbyStore(context, control);
     debits = LedgerJournal.create(context, control);
 
-    queryLoader = new QueryLoader(context, control, layouts);
+    noiseKeys = new NoiseKeyExchange(context, control);
+queryLoader = new QueryLoader(context, control, layouts);
     rowSources =
         new RowSources(
             new ContributionSource(
@@ -139,7 +141,7 @@ public final class AggregatorNode implements RoleServer {
             new WorkerLoad(),
             new DebitVerifier(context.self().name(), control, debits),
             computeThreads,
-            context.keys().deriveKey("operator noise key"),
+            noiseKeys,
             context.metrics());
   }
 
@@ -159,7 +161,8 @@ public final class AggregatorNode implements RoleServer {
     context.rpcServer().register(layoutIndexService, LayoutIndexService.createAccessPolicy());
     StandbyServices.registerServices(context, standby);
     standby.start();
-    follower.start();
+    noiseKeys.start();
+follower.start();
     evictor.start();
   }
 
@@ -168,22 +171,19 @@ public final class AggregatorNode implements RoleServer {
     // Gateways ask ten times a second, so the warm-up also starts during a network's first load.
     boolean loaded = follower.getLoadedEpoch() >= 0 && standby.hasCaughtUp();
     control.findState().ifPresent(warmUp::startIfNeeded);
-    return loaded && !context.getDiskProbe().isStalled() && warmUp.checkReadiness();
+    return loaded && noiseKeys.hasKeys() && !context.getDiskProbe().isStalled() && warmUp.checkReadiness();
   }
 
   @Override
   public Map<String, Object> getStatusDetails() {
     return Map.of(
-        "loaded_epoch", follower.getLoadedEpoch(), "standby_rows", standby.countStoredRows());
+        "has_noise_keys", noiseKeys.hasKeys(), "loaded_epoch", follower.getLoadedEpoch(), "standby_rows", standby.countStoredRows());
   }
 
   private Shard getHomeShard() {
     NetworkConfig config = context.network();
-    List<String> leaders =
-        config.getNodes(Role.AGGREGATOR, config.aggregatorOperators().getFirst()).stream()
-            .map(NodeDescriptor::name)
-            .toList();
-    int position =
+    List<String> leaders = config.getOperators().listTripleKeys();
+int position =
         config.getNodes(Role.AGGREGATOR, context.self().organization()).indexOf(context.self());
     return new Shard(
         position < 0 || position >= leaders.size()
@@ -201,7 +201,8 @@ public final class AggregatorNode implements RoleServer {
 
   @Override
   public void close() {
-    follower.close();
+    noiseKeys.close();
+follower.close();
     evictor.close();
     standby.close();
     rowShares.close();

@@ -1,5 +1,7 @@
 package org.ruvale.aggregator;
 
+import org.ruvale.mpc.party.PairKeys;
+import org.ruvale.mpc.noise.NoiseKeys;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.crypto.tink.util.SecretBytes;
@@ -105,7 +107,7 @@ final class WarmUp {
 
   private static List<String> runParty(Party party, Plan plan, List<Chunk> chunks) {
     QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());
-    SecretBytes key = SecretBytes.randomBytes(32);
+    var key = new NoiseKeys(party.exchangeKeys(new byte[PairKeys.KEY_BYTES]));
     byte[] digest = {0};
     List<SelectedChunk> selected = circuit.getCohort().selectPersons(party, chunks, 0);
     List<ChunkJob> jobs = selected.stream().map(x -> ChunkJob.createDense(x.chunk())).toList();

@@ -1,5 +1,6 @@
 package org.ruvale.site;
 
+import org.ruvale.config.Committee;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.toMap;
 
@@ -107,7 +108,7 @@ public final class SiteNode implements RoleServer {
     settings = context.getSettings(SiteSettings.DEFAULT);
     InputFormat format = parseSettings(settings::toInputFormat);
     secrets =
-        SiteSecrets.derive(context.keys()::deriveKey, context.network().aggregatorOperators());
+        SiteSecrets.derive(context.keys()::deriveKey, context.network().aggregatorOperators().subList(0, Committee.SIZE));
     directory = new SiteDirectory(context.dataDirectory());
     store =
         new ReplicatedStore(

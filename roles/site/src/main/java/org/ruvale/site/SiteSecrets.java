@@ -35,9 +35,8 @@ public record SiteSecrets(
    * Derives the functions.
    *
    * @param deriveKey returns an independent key for each purpose
-   * @param operators the aggregator operators. Their order decides who gets a column's seed and who
-   *     its masked planes, so another order needs other masks.
-   */
+   * @param operators the first three aggregator operators, whose order decides who has which standby share
+*/
   public static SiteSecrets derive(
       Function<String, SecretBytes> deriveKey, List<String> operators) {
     Function<String, HashFunction> derive = deriveKey.andThen(SecretKeys::createHmac);
@@ -49,7 +48,7 @@ public record SiteSecrets(
         derive.apply("segment digest"),
         derive.apply("upload digest"),
         derive.apply("batch id"),
-        derive.apply("column mask for " + String.join(" ", operators)),
+        derive.apply("column mask"),
         derive.apply("standby mask for " + String.join(" ", operators)));
   }
 

@@ -11,11 +11,11 @@ import org.ruvale.security.SecretKeys;
 
 class SiteSecretsTest {
   @Test
-  void reorderedOperatorsGetOtherMasksButTheSameRecordTokens() {
+  void reorderedOperatorsGetOtherStandbyMasksButTheSameRecordTokens() {
     SiteSecrets before = SiteSecrets.derive(SiteSecretsTest::deriveKey, List.of("a", "b", "c"));
     SiteSecrets after = SiteSecrets.derive(SiteSecretsTest::deriveKey, List.of("a", "c", "b"));
 
-    assertThat(after.columnMasks().hashInt(1)).isNotEqualTo(before.columnMasks().hashInt(1));
+    assertThat(after.standbyMasks().hashInt(1)).isNotEqualTo(before.standbyMasks().hashInt(1));
     assertThat(after.recordTokens().hashInt(1)).isEqualTo(before.recordTokens().hashInt(1));
   }
 

@@ -1,5 +1,9 @@
 package org.ruvale.cluster.provision;
 
+import org.ruvale.config.AggregatorOperators;
+import org.ruvale.config.Committee;
+import java.util.TreeMap;
+import java.util.Map;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
@@ -23,6 +27,7 @@ public final class NetworkEditor {
   private final List<Organization> organizations;
   private final List<String> sites;
   private final List<String> aggregatorOperators;
+  private final Map<String, Integer> shareIndexes;
   private final List<NodeDescriptor> nodes;
 
   public NetworkEditor(NetworkConfig base) {
@@ -33,7 +38,8 @@ public final class NetworkEditor {
     organizations = new ArrayList<>(base.organizations());
     sites = new ArrayList<>(base.sites());
     aggregatorOperators = new ArrayList<>(base.aggregatorOperators());
-    nodes = new ArrayList<>(base.nodes());
+    shareIndexes = new TreeMap<>(base.getLaterShareIndexes());
+nodes = new ArrayList<>(base.nodes());
   }
 
   /** Adds the requesting node, or updates its address when it renews its certificate. */
@@ -54,12 +60,31 @@ public final class NetworkEditor {
       sites.add(node.organization());
     }
     if (node.role() == Role.AGGREGATOR && !aggregatorOperators.contains(node.organization())) {
-      aggregatorOperators.add(node.organization());
+      if (aggregatorOperators.size() >= Committee.SIZE) {
+ shareIndexes.put(node.organization(), getOperators().chooseShareIndex());
+}
+aggregatorOperators.add(node.organization());
     }
   }
 
   public void removeNode(String name) {
     nodes.remove(base.getNode(name));
+  }
+
+  /** Removes all workers of {@code operator}. Its other nodes stay. */
+  public void retireOperator(String operator) {
+    List<String> active = getOperators().listActive();
+    if (!active.contains(operator)) {
+      throw new ConfigException("%s runs no aggregator node; the operators are %s".formatted(operator, active));
+    }
+    if (active.size() <= Committee.SIZE) {
+throw new ConfigException("queries need three operators: admit a fourth before you retire " + operator);
+    }
+    nodes.removeAll(base.getNodes(Role.AGGREGATOR, operator));
+  }
+
+  private AggregatorOperators getOperators() {
+    return new AggregatorOperators(aggregatorOperators, shareIndexes, nodes);
   }
 
   public void revokeCertificate(X509Certificate certificate) {
@@ -98,7 +123,8 @@ public final class NetworkEditor {
         List.copyOf(organizations),
         List.copyOf(sites),
         List.copyOf(aggregatorOperators),
-        NetworkConfig.computeOrderChecksum(sites, aggregatorOperators),
+        shareIndexes.isEmpty() ? null : new TreeMap<>(shareIndexes),
+NetworkConfig.computeOrderChecksum(sites, aggregatorOperators, shareIndexes),
         List.copyOf(nodes),
         base.dictionary(),
         base.privacy(),

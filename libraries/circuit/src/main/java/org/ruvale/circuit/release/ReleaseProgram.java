@@ -17,7 +17,7 @@ import org.ruvale.mpc.noise.CubeNoise;
 import org.ruvale.mpc.noise.DiscreteGaussian;
 import org.ruvale.mpc.noise.DiscreteLaplace;
 import org.ruvale.mpc.party.BitMatrix;
-import org.ruvale.mpc.party.PairKeys;
+import org.ruvale.mpc.noise.NoiseKeys;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.SharedPlane;
@@ -69,7 +69,7 @@ public final class ReleaseProgram {
    * Returns additive shares of all noise: that of the statistics in (statistic, group) order, and
    * then that of the flags. It depends on no data, so it may be sampled before the totals.
    */
-  public long[] sampleNoise(Party party, PairKeys noiseKeys) {
+  public long[] sampleNoise(Party party, NoiseKeys noiseKeys) {
     long[][] samples = new long[statisticNoises.size()][];
     for (Noise.Distribution distribution : Noise.Distribution.values()) {
       int[] indexes =
@@ -93,7 +93,7 @@ public final class ReleaseProgram {
   }
 
   /** Returns additive shares of a sample for each group and each flag with secret noise. */
-  private long[] sampleSecretNoise(Party party, PairKeys noiseKeys) {
+  private long[] sampleSecretNoise(Party party, NoiseKeys noiseKeys) {
     List<Double> scales = Release.listSecretNoiseScales(releases);
     if (scales.isEmpty()) {
       return new long[0];

@@ -1,5 +1,10 @@
 package org.ruvale.engine.harness;
 
+import org.ruvale.config.LinkageSettings;
+import org.ruvale.config.Committee;
+import org.ruvale.mpc.party.Peer;
+import org.ruvale.mpc.party.PairKeys;
+import org.ruvale.wire.AggregatorCommittee;
 import com.google.common.collect.Maps;
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.util.SecretBytes;
@@ -46,7 +51,11 @@ import org.ruvale.wire.ControlQuery;
 public final class SimulatedCluster {
   public static final Scheduler.Limits DEFAULT_LIMITS = new Scheduler.Limits(1 << 30, 12, 512);
 
-  private static final List<String> OPERATORS = List.of("a", "b", "c");
+  private static final List<String> OPERATORS = List.of("a", "b", "c", "d");
+
+/** Runs the queries unless a test names another committee. */
+private static final List<String> FIRST_COMMITTEE = OPERATORS.subList(0, 3);
+
   private static final int CACHE_BYTES = 1 << 30;
   private static final Executor COMPUTE_THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
@@ -67,7 +76,7 @@ public final class SimulatedCluster {
     List<NodeDescriptor> nodes =
         IntStream.range(0, tripleCount)
             .boxed()
-            .flatMap(index -> getTriple(index, index, index).stream())
+            .flatMap(index -> OPERATORS.stream().map(operator -> getWorker(operator, index)))
             .toList();
     config =
         new NetworkConfig(
@@ -78,30 +87,27 @@ public final class SimulatedCluster {
             null,
             List.of(),
             List.of(GeneratedLayout.SITE),
-            OPERATORS,
-            null,
+            OPERATORS, Map.of("d", 2), null,
             nodes,
-            DataDictionary.DEFAULT,
-            null,
-            null,
+            DataDictionary.DEFAULT, null, LinkageSettings.DEFAULT,
             Map.of());
     workers = Maps.toMap(nodes, node -> createWorker(node, limits));
   }
 
   /** Returns the workers with these indexes in their operators. */
   public static List<NodeDescriptor> getTriple(int... workerIndexes) {
-    return IntStream.range(0, OPERATORS.size())
-        .mapToObj(party ->
-            new NodeDescriptor(
-                OPERATORS.get(party) + "-" + workerIndexes[party],
-                Role.AGGREGATOR,
-                OPERATORS.get(party),
-                "localhost",
-                0))
-        .toList();
-  }
+    return IntStream.range(0, FIRST_COMMITTEE.size()).mapToObj(party -> getWorker(FIRST_COMMITTEE.get(party), workerIndexes[party])).toList();
+}
 
-  public static CompiledQuery compileQuery(String text) {
+public static NodeDescriptor getWorker(String operator, int index) {
+ return new NodeDescriptor(operator + "-" + index, Role.AGGREGATOR, operator, "localhost", 0);
+}
+
+public List<Committee> listCommittees() {
+ return config.getOperators().listCommittees();
+}
+
+public static CompiledQuery compileQuery(String text) {
     return new QueryCompiler(
             new QuerySettings(
                 DataDictionary.DEFAULT,
@@ -115,7 +121,7 @@ public final class SimulatedCluster {
   public static AggregatorEvaluateRequest.Builder createRequest(String text) {
     long attemptId = SimulatedAttempt.createId();
     return AggregatorEvaluateRequest.newBuilder()
-        .setProject("study")
+        .setProject("study").setCommittee(AggregatorCommittee.newBuilder().addAllOperators(FIRST_COMMITTEE))
         .setQueryId("query-" + attemptId)
         .setQuery(text)
         .setAttemptId(attemptId)
@@ -163,18 +169,16 @@ public final class SimulatedCluster {
 
   QueryAttempt openAttempt(
       NodeDescriptor node, AggregatorEvaluateRequest request, GatewayLink gateway) {
-    int partyIndex = OPERATORS.indexOf(node.organization());
+    int partyIndex = request.getCommittee().getOperatorsList().indexOf(node.organization());
     return new QueryAttempt(
         workers.get(node),
-        request.getQueryId(),
-        CompletableFuture.supplyAsync(
+        request, CompletableFuture.supplyAsync(
             () ->
                 LoadedQuery.create(
                     request,
                     compileQuery(request.getQuery()),
                     layout.getEpoch(),
-                    config,
-                    partyIndex),
+                    config, node),
             COMPUTE_THREADS),
         new GeneratedShares(partyIndex),
         gateway);
@@ -192,13 +196,19 @@ public final class SimulatedCluster {
         new WorkerLoad(),
         this::verifyDebit,
         COMPUTE_THREADS,
-        SecretBytes.copyFrom(
-            node.organization().repeat(32).getBytes(StandardCharsets.UTF_8),
-            InsecureSecretKeyAccess.get()),
+        () -> createNoiseKeys(config.getOperators().getShareIndex(node.organization())),
         metrics);
   }
 
-  private ControlQuery verifyDebit(LoadedQuery query) {
+  private static PairKeys createNoiseKeys(int shareIndex) {
+ return new PairKeys(createNoiseKey(shareIndex), createNoiseKey(Peer.PREVIOUS.getIndex(shareIndex)));
+}
+
+private static byte[] createNoiseKey(int keyIndex) {
+ return OPERATORS.get(keyIndex).repeat(PairKeys.KEY_BYTES).getBytes(StandardCharsets.UTF_8);
+}
+
+private ControlQuery verifyDebit(LoadedQuery query) {
     if (!debitedQueryIds.contains(query.request().getQueryId())) {
       throw new SessionFailure(Kind.NOT_DEBITED, "The ledger has no debit");
     }

@@ -1,5 +1,6 @@
 package org.ruvale.mpc.noise;
 
+import java.util.Collections;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +14,7 @@ import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
 import org.ruvale.mpc.circuit.RowTerms;
 import org.ruvale.mpc.circuit.SharedCircuit;
-import org.ruvale.mpc.party.PairKeys;
+
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.Prg;
@@ -44,18 +45,13 @@ public final class CubeNoise {
    * Returns additive shares modulo 2^64 of one sample of each cube, concatenated. The samples are a
    * function of {@code noiseKeys} and {@code cubes} alone.
    */
-  public static long[] sample(Party party, PairKeys noiseKeys, List<Cube> cubes) {
+  public static long[] sample(Party party, NoiseKeys noiseKeys, List<Cube> cubes) {
     long[] sideShares = sampleSides(party, noiseKeys.deriveKeys("sides"), cubes);
     List<SharedPlane> sides = RingConversion.convertToPlanes(party, sideShares);
     int wordCount = Math.ceilDiv(sideShares.length, Long.SIZE);
-    PairKeys uniformKeys = noiseKeys.deriveKeys("coordinates");
-    Prg ownBits = uniformKeys.createPrg(Peer.NEXT);
-    Prg previousBits = uniformKeys.createPrg(Peer.PREVIOUS);
     List<SharedPlane> inputs = new ArrayList<>(sides);
-    for (int bit = 0; bit < UNIFORM_BITS; bit++) {
-      inputs.add(DiscreteLaplace.drawRandomPlane(ownBits, previousBits, wordCount));
-    }
-    List<SharedPlane> positions =
+inputs.addAll(noiseKeys.deriveKeys("coordinates").openStream().drawPlanes(party, Collections.nCopies(UNIFORM_BITS, wordCount)));
+List<SharedPlane> positions =
         SCALERS_BY_PARTY
             .computeIfAbsent(party.getIndex(), CubeNoise::compileScaler)
             .evaluate(party, inputs, wordCount);
@@ -67,7 +63,7 @@ public final class CubeNoise {
   }
 
   /** Returns additive shares of r + j for each coordinate j of each cube. */
-  private static long[] sampleSides(Party party, PairKeys keys, List<Cube> cubes) {
+  private static long[] sampleSides(Party party, NoiseKeys keys, List<Cube> cubes) {
     double[] scales =
         cubes.stream()
             .flatMapToDouble(x -> DoubleStream.generate(x::scale).limit(x.dimension + 1L))

@@ -1,5 +1,6 @@
 package org.ruvale.mpc.noise;
 
+import org.ruvale.mpc.noise.NoiseKeys.RandomBits;
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.ruvale.mpc.noise.GaussianTable.MAX_VARIANCE;
 
@@ -10,7 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.ruvale.mpc.party.PairKeys;
+
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.Prg;
@@ -55,7 +56,7 @@ public final class DiscreteGaussian {
    *
    * @param noiseKeys keys for this one set of statistics; each party lacks one of the three keys
    */
-  public static long[][] sample(Party party, PairKeys noiseKeys, double[] sigmas, int cellCount) {
+  public static long[][] sample(Party party, NoiseKeys noiseKeys, double[] sigmas, int cellCount) {
     List<Lane> lanes = new ArrayList<>();
     Map<Double, List<Addend>> addendsBySigma = new HashMap<>();
     for (int statistic = 0; statistic < sigmas.length; statistic++) {
@@ -67,12 +68,11 @@ public final class DiscreteGaussian {
         }
       }
     }
-    Prg ownBits = noiseKeys.createPrg(Peer.NEXT);
-    Prg previousBits = noiseKeys.createPrg(Peer.PREVIOUS);
+    RandomBits randomBits = noiseKeys.openStream();
     long[][] samples = new long[sigmas.length][cellCount];
     for (List<Lane> pass : Lists.partition(lanes, MAX_ADDENDS_PER_PASS)) {
       GaussianTable[] tables = pass.stream().map(Lane::table).toArray(GaussianTable[]::new);
-      long[] addends = TableSampler.sampleTables(party, tables, ownBits, previousBits);
+      long[] addends = TableSampler.sampleTables(party, tables, randomBits);
       for (int index = 0; index < addends.length; index++) {
         Lane lane = pass.get(index);
         samples[lane.statistic][lane.cell] += lane.factor * addends[index];
@@ -82,7 +82,7 @@ public final class DiscreteGaussian {
   }
 
   /** Like {@link #sample}, with one sample for each of {@code sigmas}. */
-  public static long[] sampleEach(Party party, PairKeys noiseKeys, double[] sigmas) {
+  public static long[] sampleEach(Party party, NoiseKeys noiseKeys, double[] sigmas) {
     return Longs.concat(sample(party, noiseKeys, sigmas, 1));
   }
 

@@ -1,5 +1,8 @@
 package org.ruvale.mpc.noise;
 
+import java.util.Collections;
+import java.util.Iterator;
+import org.ruvale.mpc.noise.NoiseKeys.RandomBits;
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.ruvale.mpc.noise.Probabilities.CONTEXT;
 import static org.ruvale.mpc.noise.Probabilities.PRECISION_BITS;
@@ -18,7 +21,7 @@ import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
 import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.party.BitMatrix;
-import org.ruvale.mpc.party.PairKeys;
+
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.Prg;
@@ -61,7 +64,7 @@ public final class DiscreteLaplace {
    *
    * @param noiseKeys keys for this one set of statistics; each party lacks one of the three keys
    */
-  public static long[][] sample(Party party, PairKeys noiseKeys, double[] scales, int cellCount) {
+  public static long[][] sample(Party party, NoiseKeys noiseKeys, double[] scales, int cellCount) {
     return sumGeometrics(party, noiseKeys, scales, cellCount, 1, -1);
   }
 
@@ -69,14 +72,14 @@ public final class DiscreteLaplace {
    * Returns additive shares of one non-negative sample with P(x) proportional to {@code exp(-x /
    * scale)} for each scale.
    */
-  static long[] sampleGeometric(Party party, PairKeys noiseKeys, double[] scales) {
+  static long[] sampleGeometric(Party party, NoiseKeys noiseKeys, double[] scales) {
     return Arrays.stream(sumGeometrics(party, noiseKeys, scales, 1, 1))
         .mapToLong(x -> x[0])
         .toArray();
   }
 
   private static long[][] sumGeometrics(
-      Party party, PairKeys noiseKeys, double[] scales, int cellCount, long... signs) {
+      Party party, NoiseKeys noiseKeys, double[] scales, int cellCount, long... signs) {
 
     List<Coin> coins = new ArrayList<>();
     for (int statistic = 0; statistic < scales.length; statistic++) {
@@ -87,11 +90,10 @@ public final class DiscreteLaplace {
         }
       }
     }
-    Prg ownBits = noiseKeys.createPrg(Peer.NEXT);
-    Prg previousBits = noiseKeys.createPrg(Peer.PREVIOUS);
+    RandomBits randomBits = noiseKeys.openStream();
     long[][] samples = new long[scales.length][cellCount];
     for (List<Coin> pass : Lists.partition(coins, Math.max(1, MAX_LANES_PER_PASS / cellCount))) {
-      long[] outcomes = tossCoins(party, pass, cellCount, ownBits, previousBits);
+      long[] outcomes = tossCoins(party, pass, cellCount, randomBits);
       for (int lane = 0; lane < outcomes.length; lane++) {
         Coin coin = pass.get(lane / cellCount);
         samples[coin.statistic()][lane % cellCount] += coin.weight() * outcomes[lane];
@@ -116,10 +118,11 @@ public final class DiscreteLaplace {
 
   /** Returns additive shares of the outcomes, in (coin, cell) order. */
   private static long[] tossCoins(
-      Party party, List<Coin> coins, int cellCount, Prg ownBits, Prg previousBits) {
+      Party party, List<Coin> coins, int cellCount, RandomBits randomBits) {
     int laneCount = coins.size() * cellCount;
     int wordCount = Math.ceilDiv(laneCount, Long.SIZE);
-    List<SharedPlane> inputs = new ArrayList<>();
+    Iterator<SharedPlane> randomPlanes = randomBits.drawPlanes(party, Collections.nCopies(PRECISION_BITS, wordCount)).iterator();
+List<SharedPlane> inputs = new ArrayList<>();
     for (int shift = 0; shift < PRECISION_BITS; shift += Long.SIZE) {
       long[] thresholds = new long[laneCount];
       for (int coin = 0; coin < coins.size(); coin++) {
@@ -127,21 +130,13 @@ public final class DiscreteLaplace {
         Arrays.fill(thresholds, coin * cellCount, (coin + 1) * cellCount, word);
       }
       for (long[] threshold : BitMatrix.convertToPlanes(thresholds)) {
-        inputs.add(drawRandomPlane(ownBits, previousBits, wordCount));
+        inputs.add(randomPlanes.next());
         inputs.add(SharedPlane.wrapPublic(threshold));
       }
     }
     List<SharedPlane> outcomes =
         COMPARATORS.get(party.getIndex()).evaluate(party, inputs, wordCount);
     return RingConversion.convertToRing(party, 0, outcomes, laneCount);
-  }
-
-  /** Returns replicated shares of uniform bits that no party knows. */
-  static SharedPlane drawRandomPlane(Prg ownBits, Prg previousBits, int wordCount) {
-    SharedPlane random = SharedPlane.allocate(wordCount);
-    ownBits.fill(random.own(), 0, wordCount);
-    previousBits.fill(random.previous(), 0, wordCount);
-    return random;
   }
 
   private static SharedCircuit compileComparator(int partyIndex) {

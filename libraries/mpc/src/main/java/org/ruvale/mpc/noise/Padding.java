@@ -3,7 +3,7 @@ package org.ruvale.mpc.noise;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.ruvale.mpc.party.PairKeys;
+
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.sum.RingConversion;
@@ -21,7 +21,7 @@ public record Padding(int width, long additiveShare, long ownBits, long previous
    * party} alone.
    */
   public static List<Padding> sample(
-      Party party, PairKeys noiseKeys, double scale, long offset, int width, int count) {
+      Party party, NoiseKeys noiseKeys, double scale, long offset, int width, int count) {
     long[] noise = DiscreteLaplace.sample(party, noiseKeys, new double[] {scale}, count)[0];
     Arrays.setAll(noise, lane -> noise[lane] + (party.getIndex() == 0 ? offset : 0));
     List<SharedPlane> digits = RingConversion.convertToPlanes(party, noise).subList(0, width);

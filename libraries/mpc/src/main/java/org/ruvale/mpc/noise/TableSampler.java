@@ -1,5 +1,7 @@
 package org.ruvale.mpc.noise;
 
+import java.util.Collections;
+import org.ruvale.mpc.noise.NoiseKeys.RandomBits;
 import static org.ruvale.mpc.noise.GaussianTable.DIGIT_BITS;
 import static org.ruvale.mpc.noise.GaussianTable.DIGIT_COUNT;
 import static org.ruvale.mpc.noise.GaussianTable.RADIX;
@@ -36,18 +38,15 @@ final class TableSampler {
   private TableSampler() {}
 
   /** Returns an additive share of one sample of each table. */
-  static long[] sampleTables(Party party, GaussianTable[] tables, Prg ownBits, Prg previousBits) {
+  static long[] sampleTables(Party party, GaussianTable[] tables, RandomBits randomBits) {
     int wordCount = Math.ceilDiv(tables.length, Long.SIZE);
-    SharedPlane signs = DiscreteLaplace.drawRandomPlane(ownBits, previousBits, wordCount);
-    List<SharedPlane> uniformBits = new ArrayList<>();
-    for (int bit = 0; bit < DIGIT_BITS; bit++) {
-      uniformBits.add(
-          DiscreteLaplace.drawRandomPlane(ownBits, previousBits, DIGIT_COUNT * wordCount));
-    }
-    return sampleTables(party, tables, uniformBits, signs);
+    List<Integer> wordCounts = new ArrayList<>(List.of(wordCount));
+    wordCounts.addAll(Collections.nCopies(DIGIT_BITS, DIGIT_COUNT * wordCount));
+    List<SharedPlane> planes = randomBits.drawPlanes(party, wordCounts);
+    return sampleTables(party, tables, planes.subList(1, planes.size()), planes.getFirst());
   }
 
-  /**
+/**
    * Returns additive shares of the samples that these random bits select.
    *
    * @param uniformBits the bits of a digit of a uniform number, in the lanes (digit, sample)

@@ -45,7 +45,11 @@ public final class PairKeys {
 
   /** Returns independent keys for {@code label}, by HMAC-SHA256, without communication. */
   public PairKeys deriveKeys(String label) {
-    return new PairKeys(deriveKey(nextKey, label), deriveKey(previousKey, label));
+    return deriveKeys(label.getBytes(UTF_8));
+  }
+
+  public PairKeys deriveKeys(byte[] context) {
+    return new PairKeys(deriveKey(nextKey, context), deriveKey(previousKey, context));
   }
 
   /** Starts the stream that this party has in common with {@code peer}. */
@@ -53,7 +57,7 @@ public final class PairKeys {
     return new Prg(Arrays.copyOf(peer == Peer.NEXT ? nextKey : previousKey, SEED_BYTES));
   }
 
-  private static byte[] deriveKey(byte[] key, String label) {
-    return Hashing.hmacSha256(key).hashString(label, UTF_8).asBytes();
+  private static byte[] deriveKey(byte[] key, byte[] context) {
+    return Hashing.hmacSha256(key).hashBytes(context).asBytes();
   }
 }

@@ -1,5 +1,6 @@
 package org.ruvale.mpc.selftest;
 
+import org.ruvale.mpc.noise.NoiseKeys;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.Supplier;
@@ -134,7 +135,7 @@ public enum SelfTest {
   GAUSSIAN_NOISE {
     @Override
     long runProtocol(Party party, PlanePool pool) {
-      PairKeys keys = party.exchangeKeys(new byte[PairKeys.KEY_BYTES]);
+      var keys = new NoiseKeys(party.exchangeKeys(new byte[PairKeys.KEY_BYTES]));
       return LocalReplay.digestWords(DiscreteGaussian.sample(party, keys, new double[] {2}, 3)[0]);
     }
   },
@@ -143,7 +144,7 @@ public enum SelfTest {
   NOISE {
     @Override
     long runProtocol(Party party, PlanePool pool) {
-      PairKeys keys = party.exchangeKeys(new byte[PairKeys.KEY_BYTES]);
+      var keys = new NoiseKeys(party.exchangeKeys(new byte[PairKeys.KEY_BYTES]));
       long[] samples = DiscreteLaplace.sample(party, keys, new double[] {4}, 3)[0];
       samples[0] += DiscreteGaussian.sample(party, keys, new double[] {6}, 1)[0][0];
       return LocalReplay.digestWords(ExactDivision.shiftRight(party, samples, 1))

@@ -64,7 +64,7 @@ class CubeNoiseTest {
               Arrays.fill(key, (byte) party.getIndex());
               return CubeNoise.sample(
                   party,
-                  party.exchangeKeys(key),
+                  new NoiseKeys(party.exchangeKeys(key)),
                   Collections.nCopies(count, new CubeNoise.Cube(dimension, scale)));
             });
     return IntStream.range(0, count)

@@ -239,10 +239,10 @@ class DiscreteGaussianTest {
         .orElseThrow();
   }
 
-  private static PairKeys exchangeKeys(Party party, int offset) {
+  private static NoiseKeys exchangeKeys(Party party, int offset) {
     byte[] key = new byte[PairKeys.KEY_BYTES];
     key[0] = (byte) ((party.getIndex() + offset) % Party.COUNT);
-    return party.exchangeKeys(key);
+    return new NoiseKeys(party.exchangeKeys(key));
   }
 
   private static long[][] sampleOnShares(int cellCount, double... sigmas) {

@@ -23,7 +23,7 @@ import org.ruvale.wire.ControlWatermark;
 public final class RowShareStore implements AutoCloseable {
   private static final int CHUNK_OVERHEAD_BYTES = 160;
 
-  private record Key(HashCode column, String site) {}
+  private record Key(List<String> committee, HashCode column, String site) {}
 
   private final NodeContext context;
   private final SiteClient client;
@@ -71,9 +71,9 @@ public final class RowShareStore implements AutoCloseable {
     client.checkReachable(site);
   }
 
-  /** Drops a column's cached shares at every site. */
+  /** Drops a column's cached shares at every site, for all committees. */
   public void invalidateColumn(Column column) {
-    context.network().sites().forEach(site -> cache.invalidate(new Key(column.digest(), site)));
+    cache.asMap().keySet().removeIf(key -> key.column().equals(column.digest()));
   }
 
   @Override
@@ -122,7 +122,7 @@ public final class RowShareStore implements AutoCloseable {
 
     /** Returns the cached prefix whose chunks have exactly the row counts of the watermark. */
     private List<ChunkShare> findReusableChunks(Column column) {
-      List<ChunkShare> cached = cache.getIfPresent(new Key(column.digest(), watermark.getSite()));
+      List<ChunkShare> cached = cache.getIfPresent(createKey(column));
       if (cached == null) {
         return List.of();
       }
@@ -151,7 +151,7 @@ public final class RowShareStore implements AutoCloseable {
           cache
               .asMap()
               .merge(
-                  new Key(column.digest(), watermark.getSite()),
+                  createKey(column),
                   chunks,
                   (older, newer) -> countRows(older) > countRows(newer) ? older : newer);
         }
@@ -159,7 +159,11 @@ public final class RowShareStore implements AutoCloseable {
       return createContribution();
     }
 
-    private SiteContribution createContribution() {
+    private Key createKey(Column column) {
+ return new Key(request.query().getCommittee().getOperatorsList(), column.digest(), watermark.getSite());
+}
+
+private SiteContribution createContribution() {
       int sitePosition = context.network().getSitePosition(watermark.getSite());
       return new SiteContribution(sitePosition, List.copyOf(chunksByColumn));
     }

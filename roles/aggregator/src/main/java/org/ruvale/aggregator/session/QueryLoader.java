@@ -56,8 +56,8 @@ public record QueryLoader(NodeContext context, ControlClient control, LayoutCach
             "Site " + site + " has lost rows of epoch " + epoch.getNumber());
       }
     }
-    int partyIndex = network.aggregatorOperators().indexOf(context.self().organization());
-    return LoadedQuery.create(request, query, epoch, network, partyIndex);
+    
+    return LoadedQuery.create(request, query, epoch, network, context.self());
   }
 
   @Override

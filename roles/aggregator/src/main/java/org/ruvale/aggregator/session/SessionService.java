@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.node.CommitteeTerms;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -39,7 +40,8 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
   private final RowSources rowSources;
   private final BooleanSupplier isReady;
   private final OpenAttempts attempts;
-  private final LoadReporter loadReporter = new LoadReporter(this::getLoad);
+  private final CommitteeTerms committees = new CommitteeTerms();
+private final LoadReporter loadReporter = new LoadReporter(this::getLoad);
 
   public SessionService(
       NodeContext context,
@@ -114,9 +116,10 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
     CompletableFuture<LoadedQuery> query =
         CompletableFuture.supplyAsync(
             () -> queryLoader.loadQuery(request), Thread::startVirtualThread);
-    AttemptShares shares = AttemptShares.create(rowSources, query, call);
+    committees.recordCommittee(request.getCommittee());
+AttemptShares shares = AttemptShares.create(rowSources, query, call);
     attempts.addAttempt(request.getAttemptId(), shares, call);
-    return new QueryAttempt(worker, request.getQueryId(), query, shares, call);
+    return new QueryAttempt(worker, request, query, shares, call);
   }
 
   private AggregatorLoad getLoad() {
@@ -126,7 +129,7 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
         .setSlotCount(
             SLOT_COUNT_STEP
                 * Math.ceilDiv(queryLoader.layouts().countLatestSlots(), SLOT_COUNT_STEP))
-        .setCold(isCold())
+        .setCold(isCold()).setCommittee(committees.getLatest())
         .build();
   }
 

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import org.ruvale.wire.AggregatorCommittee;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -38,19 +39,21 @@ final class Attempt {
 
   /** What the attempts of a gateway have in common. */
   record Environment(
-      NodeContext context, WorkerMonitor monitor, TripleSelector selector, TripleLoads loads) {}
+      NodeContext context, WorkerMonitor monitor, CommitteeSelector committees, TripleLoads loads) {}
 
   /**
    * How one attempt runs.
    *
-   * @param triples disjoint; only these get leases
+   * @param selector that of the attempt's one committee
+ * @param triples disjoint; only these get leases
    * @param timeoutCount the heartbeat timeouts after which a worker is replaced
    */
-  record Options(List<Triple> triples, Policy policy, boolean background, int timeoutCount) {}
+  record Options(TripleSelector selector, List<Triple> triples, Policy policy, boolean background, int timeoutCount) {}
 
   private final NodeContext context;
   private final WorkerMonitor monitor;
-  private final TripleSelector selector;
+  private final CommitteeSelector committees;
+private final TripleSelector selector;
   private final Options options;
   private final Consumer<AggregatorFailure> onWorkerFailure;
   private final QuerySchedule schedule;
@@ -73,7 +76,8 @@ final class Attempt {
       Consumer<AggregatorFailure> onWorkerFailure) {
     context = environment.context();
     monitor = environment.monitor();
-    selector = environment.selector();
+    committees = environment.committees();
+selector = options.selector();
     this.options = options;
     this.onWorkerFailure = onWorkerFailure;
 
@@ -91,7 +95,7 @@ final class Attempt {
                 .setAttemptId(RANDOM.nextLong())
                 .setBackground(options.background())
                 .setStartMillis(query.submittedAt().toEpochMilli())
-                .setTicket(query.ticket())
+                .setTicket(query.ticket()).setCommittee(AggregatorCommittee.newBuilder().addAllOperators(selector.getCommittee().operators()).setTerm(selector.getTerm()))
                 .build());
   }
 
@@ -250,13 +254,18 @@ final class Attempt {
 
   private void checkHeartbeats() {
     for (NodeDescriptor worker : calls.listWorkers()) {
-      if (selector.isReplaceable(worker, options.timeoutCount())) {
+      if (selector.isReplaceable(worker, options.timeoutCount()) || isOperatorReplaced(worker)) {
         replaceWorker(worker, WorkerCalls.createFailure(worker, "does not answer"));
       }
     }
   }
 
-  /** Fails the leases that need {@code worker} for their sums or their rows. */
+  /** Another committee needs a new attempt, which starts once this one has no triple left. */
+private boolean isOperatorReplaced(NodeDescriptor worker) {
+ return monitor.hasTimedOut(worker, 1) && committees.selectCommittee().getCommittee().getPartyIndex(worker.organization()) < 0;
+}
+
+/** Fails the leases that need {@code worker} for their sums or their rows. */
   private void replaceWorker(NodeDescriptor worker, AggregatorFailure failure) {
     for (Triple triple : options.triples()) {
       if (triple.workers().contains(worker) && failedTriples.add(triple)) {

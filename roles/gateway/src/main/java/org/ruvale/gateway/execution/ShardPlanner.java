@@ -1,5 +1,8 @@
 package org.ruvale.gateway.execution;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import java.util.Map;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -17,16 +20,17 @@ import org.ruvale.scheduling.TripleGroup;
  * journal/decisions/task-scheduling.md.
  *
  * @param names of all triples, in the order of the network description
+ * @param keys see {@link org.ruvale.config.AggregatorOperators#listTripleKeys}
  * @param neededShardCount the fewest triples whose caches hold the layout
  */
-record ShardPlanner(List<String> names, int neededShardCount, int groupCount) {
+record ShardPlanner(List<String> names, List<String> keys, int neededShardCount, int groupCount) {
   /** The caches of this many slots fit a heap of 6 GB. */
   private static final long MAX_SHARD_SLOT_COUNT = 64_000_000;
 
   /** Each task has two homes in its group. */
   private static final int REDUNDANCY = 2;
 
-  private static final LoadingCache<List<String>, TaskPlacement> PLACEMENTS =
+  private static final LoadingCache<Map<String, String>, TaskPlacement> PLACEMENTS =
       CacheBuilder.newBuilder()
           .expireAfterAccess(Duration.ofHours(1))
           .build(CacheLoader.from(TaskPlacement::new));
@@ -37,16 +41,15 @@ record ShardPlanner(List<String> names, int neededShardCount, int groupCount) {
    * @param leaders the first operator's workers
    * @param shardCount see {@link SchedulingSettings}
    */
-  static ShardPlanner create(List<NodeDescriptor> leaders, long slotCount, int shardCount) {
+  static ShardPlanner create(List<NodeDescriptor> leaders, List<String> keys, long slotCount, int shardCount) {
     List<String> names = leaders.stream().map(NodeDescriptor::name).toList();
     if (shardCount == 0
         && leaders.stream().map(NodeDescriptor::host).distinct().count() < leaders.size()) {
-      return new ShardPlanner(names, 1, names.size());
+      return new ShardPlanner(names, keys, 1, names.size());
     }
     int neededCount = (int) Math.max(1, Math.ceilDiv(slotCount, MAX_SHARD_SLOT_COUNT));
     int groupSize = shardCount > 0 ? shardCount : REDUNDANCY * neededCount;
-    return new ShardPlanner(
-        names, Math.min(neededCount, groupSize), Math.max(1, names.size() / groupSize));
+    return new ShardPlanner(names, keys, Math.min(neededCount, groupSize), Math.max(1, names.size() / groupSize));
   }
 
   /** Returns the groups that have enough {@code usable} triples, or else one group of all. */
@@ -59,11 +62,13 @@ record ShardPlanner(List<String> names, int neededShardCount, int groupCount) {
               .toList();
       List<String> usableMembers = members.stream().filter(usable::contains).toList();
       if (usableMembers.size() >= neededShardCount) {
-        groups.add(new TripleGroup(PLACEMENTS.getUnchecked(members), usableMembers));
+        groups.add(new TripleGroup(getPlacement(members), usableMembers));
       }
     }
     return groups.isEmpty() && !usable.isEmpty()
-        ? List.of(new TripleGroup(PLACEMENTS.getUnchecked(names), usable))
-        : groups;
-  }
+        ? List.of(new TripleGroup(getPlacement(names), usable)) : groups; }
+
+private TaskPlacement getPlacement(List<String> members) {
+ return PLACEMENTS.getUnchecked(Maps.toMap(members, name -> Iterables.get(keys, names.indexOf(name), name)));
+}
 }

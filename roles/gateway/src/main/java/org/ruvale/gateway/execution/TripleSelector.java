@@ -1,5 +1,7 @@
 package org.ruvale.gateway.execution;
 
+import org.ruvale.config.Committee;
+import org.ruvale.config.AggregatorOperators;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,15 +14,37 @@ import org.ruvale.config.NodeDescriptor;
 import org.ruvale.gateway.execution.WorkerStates.Health;
 import org.ruvale.scheduling.TripleGroup;
 
-/** Forms the triples that may get leases, from the workers' health. Thread-safe. */
+/** Forms the triples of one committee that may get leases, from the workers' health. Thread-safe. */
 final class TripleSelector {
   private final WorkerStates monitor;
-  private final int shardCount;
+  private final Committee committee;
+private final long term;
+private final int shardCount;
+private final List<List<NodeDescriptor>> workersByOperator;
+private final List<String> tripleKeys;
 
   /** {@code shardCount} is that of the {@link SchedulingSettings}. */
-  TripleSelector(WorkerStates monitor, int shardCount) {
+  TripleSelector(WorkerStates monitor, Committee committee, long term, int shardCount) {
     this.monitor = monitor;
+    this.committee = committee;
+    this.term = term;
     this.shardCount = shardCount;
+    AggregatorOperators operators = monitor.getOperators();
+    workersByOperator = committee.operators().stream().map(operators::listWorkers).toList();
+    tripleKeys = operators.listTripleKeys();
+  }
+
+  Committee getCommittee() {
+    return committee;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  /** Returns the fewest triples whose caches hold the layout. */
+  int countNeededTriples() {
+    return createPlanner().neededShardCount();
   }
 
   /**
@@ -31,7 +55,7 @@ final class TripleSelector {
   List<Triple> selectTriples(Set<Triple> failedTriples) {
     List<Triple> triples = formHealthiestTriples(Health.HEALTHY);
     List<Triple> others = triples.stream().filter(x -> !failedTriples.contains(x)).toList();
-    int neededCount = createPlanner().neededShardCount();
+    int neededCount = countNeededTriples();
     if (others.size() >= neededCount) {
       return others;
     }
@@ -94,7 +118,7 @@ final class TripleSelector {
   /** Returns whether a worker's heartbeat is overdue while its operator has a responsive one. */
   boolean isReplaceable(NodeDescriptor worker, int timeoutCount) {
     return monitor.hasTimedOut(worker, timeoutCount)
-        && monitor.listWorkersByOperator().stream()
+        && workersByOperator.stream()
             .flatMap(List::stream)
             .filter(other -> other.organization().equals(worker.organization()))
             .anyMatch(other -> isAtLeast(other, Health.SUSPECTED));
@@ -106,7 +130,7 @@ final class TripleSelector {
    */
   List<Triple> formWarmUpGroup() {
     List<Triple> serving = formHealthiestTriples(Health.HEALTHY);
-    return Triple.formTriples(monitor.listWorkersByOperator(), x -> isAtLeast(x, Health.COLD))
+    return Triple.formTriples(workersByOperator, x -> isAtLeast(x, Health.COLD))
         .stream()
         .filter(triple -> !serving.contains(triple) && !isAtLeast(triple, Health.HEALTHY))
         .filter(triple -> triple.workers().stream().allMatch(x -> monitor.getWeight(x) == 0))
@@ -129,17 +153,9 @@ final class TripleSelector {
         .orElse(List.of());
   }
 
-  /** Returns the operators that have no worker up. */
-  List<String> listUnavailableOperators() {
-    return monitor.listWorkersByOperator().stream()
-        .filter(workers -> workers.stream().noneMatch(worker -> isAtLeast(worker, Health.UNREADY)))
-        .map(workers -> workers.getFirst().organization())
-        .toList();
-  }
-
   /** Returns the triples of the workers at equal positions, whatever their health. */
   private List<Triple> formAlignedTriples() {
-    return Triple.formTriples(monitor.listWorkersByOperator(), _ -> true);
+    return Triple.formTriples(workersByOperator, _ -> true);
   }
 
   /**
@@ -148,7 +164,7 @@ final class TripleSelector {
    * a late heartbeat is no reason to form one.
    */
   private List<Triple> formHealthiestTriples(Health bestLevel) {
-    List<List<NodeDescriptor>> workersByOperator = monitor.listWorkersByOperator();
+    
     List<Triple> alignedTriples = Triple.formTriples(workersByOperator, _ -> true);
     for (Health level : EnumSet.range(bestLevel, Health.LATE)) {
       List<Triple> triples =
@@ -182,7 +198,7 @@ final class TripleSelector {
   /** When links between some workers are cut, only a mixed triple may work. */
   private Optional<Triple> findUntriedCombination(Set<Triple> failedTriples) {
     List<List<NodeDescriptor>> responsiveWorkers =
-        monitor.listWorkersByOperator().stream()
+        workersByOperator.stream()
             .map(all -> all.stream().filter(worker -> isAtLeast(worker, Health.SUSPECTED)).toList())
             .toList();
     List<Triple> untried =
@@ -194,9 +210,9 @@ final class TripleSelector {
   }
 
   private ShardPlanner createPlanner() {
-    List<NodeDescriptor> leaders = monitor.listWorkersByOperator().getFirst();
-    long slotCount = leaders.stream().mapToLong(monitor::getSlotCount).max().orElse(0);
-    return ShardPlanner.create(leaders, slotCount, shardCount);
+    List<NodeDescriptor> leaders = workersByOperator.getFirst();
+    long slotCount = workersByOperator.stream().flatMap(List::stream).mapToLong(monitor::getSlotCount).max().orElse(0);
+    return ShardPlanner.create(leaders, tripleKeys, slotCount, shardCount);
   }
 
   private boolean isAtLeast(Triple triple, Health level) {

@@ -1,5 +1,11 @@
 package org.ruvale.gateway.execution;
 
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.LoadingCache;
+import org.ruvale.node.CommitteeTerms;
+import org.ruvale.wire.AggregatorCommittee;
+import org.ruvale.config.AggregatorOperators;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Context;
@@ -55,7 +61,9 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
   private final NodeContext context;
   private final Ticker ticker;
   private final Map<NodeDescriptor, WorkerState> states = new ConcurrentHashMap<>();
-  private volatile boolean closed;
+  private final LoadingCache<NetworkConfig, AggregatorOperators> operatorsByNetwork = CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(NetworkConfig::getOperators));
+private final CommitteeTerms committees = new CommitteeTerms();
+private volatile boolean closed;
 
   WorkerMonitor(NodeContext context, Ticker ticker) {
     this.context = context;
@@ -64,14 +72,16 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
   }
 
   @Override
-  public List<List<NodeDescriptor>> listWorkersByOperator() {
-    NetworkConfig network = context.network();
-    return network.aggregatorOperators().stream()
-        .map(operator -> network.getNodes(Role.AGGREGATOR, operator))
-        .toList();
-  }
+  public AggregatorOperators getOperators() {
+ return operatorsByNetwork.getUnchecked(context.network());
+}
 
-  @Override
+@Override
+public AggregatorCommittee getLatestCommittee() {
+ return committees.getLatest();
+}
+
+@Override
   public Health getHealth(NodeDescriptor worker) {
     WorkerState state = getState(worker);
     Duration heartbeatAge = state.detector.getTimeSinceHeartbeat();
@@ -173,7 +183,8 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
       state.cold = load.getCold();
       state.slotCount = load.getSlotCount();
 
-      state.detector.recordHeartbeat();
+      committees.recordCommittee(load.getCommittee());
+state.detector.recordHeartbeat();
       state.connected = true;
     }
   }

@@ -1,5 +1,9 @@
 package org.ruvale.gateway.execution;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.stream.Stream;
+import org.ruvale.node.CommitteeTerms;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -43,7 +47,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
 
   private final NodeContext context;
   private final WorkerMonitor monitor;
-  private final TripleSelector selector;
+  private final CommitteeSelector committees;
   private final WorkerWarmer warmer;
   private final SiteOutages outages;
   private final QueryQueue queue;
@@ -56,11 +60,11 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     outages = new SiteOutages(ticker);
     monitor = new WorkerMonitor(context, ticker);
     int shardCount = context.getSettings(SchedulingSettings.DEFAULT).shardCount();
-    selector = new TripleSelector(monitor, shardCount);
+    committees = new CommitteeSelector(monitor, ticker, shardCount);
     environment =
-        new Attempt.Environment(context, monitor, selector, new TripleLoads(monitor::getOtherCost));
+        new Attempt.Environment(context, monitor, committees, new TripleLoads(monitor::getOtherCost));
     warmer = new WorkerWarmer(environment);
-    queue = new QueryQueue(selector::countGroups, ticker);
+    queue = new QueryQueue(() -> committees.getSelector().countGroups(), ticker);
     context
         .metrics()
         .gauge("ruvale.gateway.waiting.queries", queue, QueryQueue::countWaitingQueries);
@@ -98,7 +102,8 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     private final CompletableFuture<long[]> result = new CompletableFuture<>();
     private final Set<Triple> failedTriples = new HashSet<>();
     private final Set<String> awaitedSites = ConcurrentHashMap.newKeySet();
-    private final QueryQueue.Entry entry;
+    private final Multiset<String> failuresByOperator = HashMultiset.create();
+private final QueryQueue.Entry entry;
     private volatile @Nullable AggregatorFailure lastFailure;
     private volatile Instant attemptDeadline = Instant.MIN;
 
@@ -107,7 +112,10 @@ public final class WorkerQueryExecutor implements QueryExecutor {
      */
     private int timeoutCount = 1;
 
-    /** Whether a division by speed has exceeded a worker's memory. */
+    /** The attempts that have failed because of workers. */
+private int workerFailureCount;
+
+/** Whether a division by speed has exceeded a worker's memory. */
     private boolean isEven;
 
     RetryingExecution(ExecutionRequest request, boolean alreadyDebited) {
@@ -155,26 +163,28 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       for (int failureCount = 0; ; failureCount++) {
         checkActive();
         awaitSlot();
-        List<Triple> triples =
-            isEven ? selector.selectResponsiveTriples() : selector.selectTriples(failedTriples);
+        // Two failures in a committee whose workers all report may be due to the links between them.
+TripleSelector selector = workerFailureCount > 0 && workerFailureCount % 2 == 0 ? committees.selectAlternative(failuresByOperator) : committees.selectCommittee();
+List<Triple> triples = isEven ? selector.selectResponsiveTriples() : selector.selectTriples(failedTriples);
         if (triples.isEmpty()) {
           entry.releaseSlot(false);
           sleepBeforeRetry(BACKOFF.firstDelay());
           continue;
         }
         var options =
-            new Attempt.Options(
-                triples,
+            new Attempt.Options(selector, triples,
                 isEven ? Policy.ROUND_ROBIN : Policy.EARLIEST_FINISH,
                 entry.isBackground(),
                 timeoutCount);
         Attempt attempt = new Attempt(environment, request, options, this::reportFailure);
         try {
-          return runAttempt(attempt);
+          long[] output = runAttempt(attempt);
+committees.recordAnswer(selector);
+return output;
         } catch (AttemptFailedException e) {
           // A call that ran into the deadline says nothing about its worker.
           checkActive();
-          recordFailure(attempt, e.getFailure(), failureCount);
+          recordFailure(selector, attempt, e.getFailure(), failureCount);
           awaitRetry(e.getFailure(), failureCount);
         }
       }
@@ -242,6 +252,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
         LOGGER.info("a part of query {} failed: {}", request.queryId(), failure.getMessage());
       }
       lastFailure = failure;
+Stream.of(failure.getWorker(), failure.getReportingWorker()).flatMap(name -> context.network().findNode(name).stream()).forEach(worker -> failuresByOperator.add(worker.organization()));
       context
           .metrics()
           .counter("ruvale.gateway.failed.attempts", "kind", failure.getKind().name())
@@ -249,7 +260,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     }
 
     /** Throws if no other attempt should follow. */
-    private void recordFailure(Attempt attempt, AggregatorFailure failure, int failureCount) {
+    private void recordFailure(TripleSelector selector, Attempt attempt, AggregatorFailure failure, int failureCount) {
       List<Triple> triples = attempt.listLeasedTriples();
       // An attempt that has no triple left has reported its last failure already.
       if (!failure.equals(lastFailure) || attempt.getFailedTriples().isEmpty()) {
@@ -272,7 +283,12 @@ public final class WorkerQueryExecutor implements QueryExecutor {
           }
           isEven = true;
         }
-        case TRANSIENT -> timeoutCount = Math.min(2 * timeoutCount, MAX_TIMEOUT_COUNT);
+        case TRANSIENT -> {
+ timeoutCount = Math.min(2 * timeoutCount, MAX_TIMEOUT_COUNT);
+ // A committee that has been replaced meanwhile needs no alternative.
+ boolean isReplaced = selector.getTerm() != CommitteeTerms.TRIAL && !selector.getCommittee().equals(committees.selectCommittee().getCommittee());
+ workerFailureCount = isReplaced ? 0 : workerFailureCount + 1;
+}
         default -> {}
       }
       // Mixed triples start with cold caches, so they are tried only for failures of workers.
@@ -293,7 +309,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       if (getRemainingTime().isPositive() || context.clock().instant().isBefore(attemptDeadline)) {
         return;
       }
-      List<String> operators = selector.listUnavailableOperators();
+      List<String> operators = committees.listUnavailableOperators();
       if (!operators.isEmpty()) {
         throw new RefusedException(
             ErrorCode.AGGREGATOR_UNAVAILABLE,

@@ -1,5 +1,7 @@
 package org.ruvale.gateway.execution;
 
+import org.ruvale.wire.AggregatorCommittee;
+import org.ruvale.config.AggregatorOperators;
 import java.util.List;
 import org.ruvale.config.NodeDescriptor;
 
@@ -19,10 +21,12 @@ interface WorkerStates {
     DOWN
   }
 
-  /** Returns each operator's workers, in party order. */
-  List<List<NodeDescriptor>> listWorkersByOperator();
+  AggregatorOperators getOperators();
 
-  Health getHealth(NodeDescriptor worker);
+/** Returns the committee with the highest term that a worker has reported. */
+AggregatorCommittee getLatestCommittee();
+
+Health getHealth(NodeDescriptor worker);
 
   boolean hasTimedOut(NodeDescriptor worker, int timeoutCount);
 

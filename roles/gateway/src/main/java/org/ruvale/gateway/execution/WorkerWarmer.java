@@ -57,13 +57,14 @@ final class WorkerWarmer implements AutoCloseable {
   }
 
   private void warmTriple() {
-    List<Triple> group = environment.selector().formWarmUpGroup();
+    TripleSelector selector = environment.committees().getSelector();
+List<Triple> group = selector.formWarmUpGroup();
     Optional<ExecutionRequest> query = group.isEmpty() ? Optional.empty() : takeQuery();
     if (query.isEmpty()) {
       return;
     }
 
-    var options = new Attempt.Options(group, Policy.EARLIEST_FINISH_WITHOUT_HEDGES, true, 1);
+    var options = new Attempt.Options(selector, group, Policy.EARLIEST_FINISH_WITHOUT_HEDGES, true, 1);
 
     try {
       new Attempt(environment, query.get(), options, _ -> {}).run(() -> {}, () -> {});

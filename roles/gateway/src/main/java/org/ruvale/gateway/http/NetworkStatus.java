@@ -85,7 +85,7 @@ public record NetworkStatus(
           .put("waiting_queries", waitingCount);
     }
     ArrayNode operators = document.putArray("operators");
-    for (String operator : network.aggregatorOperators()) {
+    for (String operator : network.getOperators().listActive()) {
       operators
           .addObject()
           .put("name", operator)

@@ -1,5 +1,8 @@
 package org.ruvale.gateway.execution;
 
+import org.ruvale.node.CommitteeTerms;
+import org.ruvale.wire.AggregatorCommittee;
+import org.ruvale.config.AggregatorOperators;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,23 +18,27 @@ final class FakeWorkers implements WorkerStates {
 
   final Map<String, Health> healths = new HashMap<>();
   long slotCount = THREE_SHARD_SLOT_COUNT;
-  int tripleCount = 6;
+  final CommitteeTerms terms = new CommitteeTerms();
+List<String> operators = List.of("a", "b", "c");
+int tripleCount = 6;
   boolean sharesHost;
 
   @Override
-  public List<List<NodeDescriptor>> listWorkersByOperator() {
-    return Stream.of("a", "b", "c")
-        .map(operator ->
-            IntStream.range(0, tripleCount)
-                .mapToObj(i -> operator + i)
-                .map(name ->
-                    new NodeDescriptor(
-                        name, Role.AGGREGATOR, operator, sharesHost ? "host" : name, 0))
-                .toList())
-        .toList();
-  }
+  public AggregatorOperators getOperators() {
+ return new AggregatorOperators(List.of("a", "b", "c", "d"), Map.of("d", 2), operators.stream().flatMap(operator -> IntStream.range(0, tripleCount).mapToObj(i -> operator + i).map(name -> new NodeDescriptor(name, Role.AGGREGATOR, operator, sharesHost ? "host" : name, 0))).toList());
+}
 
-  @Override
+@Override
+public AggregatorCommittee getLatestCommittee() {
+ return terms.getLatest();
+}
+
+/** Returns the selector of the first committee, for the present workers. */
+TripleSelector createSelector(int shardCount) {
+ return new TripleSelector(this, getOperators().listCommittees().getFirst(), 0, shardCount);
+}
+
+@Override
   public Health getHealth(NodeDescriptor worker) {
     return healths.getOrDefault(worker.name(), Health.HEALTHY);
   }

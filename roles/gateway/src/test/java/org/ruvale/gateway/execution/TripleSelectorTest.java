@@ -19,7 +19,7 @@ import org.ruvale.scheduling.TripleGroup;
 class TripleSelectorTest {
 
   private final FakeWorkers workers = new FakeWorkers();
-  private final TripleSelector selector = new TripleSelector(workers, 0);
+  private TripleSelector selector = workers.createSelector(0);
 
   @ParameterizedTest
   @EnumSource(names = {"DOWN", "SUSPECTED", "COLD", "LATE"})
@@ -60,6 +60,7 @@ class TripleSelectorTest {
   @Test
   void lostTripleChangesNoOtherGroup() {
     workers.tripleCount = 12;
+selector = workers.createSelector(0);
     workers.healths.put("c2", Health.DOWN);
 
     assertThat(formatGroups(selector)).containsExactly("0 4 6 8 10", "1 3 5 7 9 11");
@@ -68,10 +69,11 @@ class TripleSelectorTest {
   @Test
   void triplesOnOneHostTakeWholeQueriesUnlessAShardCountIsSet() {
     workers.sharesHost = true;
+selector = workers.createSelector(0);
 
     assertThat(formatGroups(selector)).containsExactly("0", "1", "2", "3", "4", "5");
-    assertThat(formatGroups(new TripleSelector(workers, 3))).containsExactly("0 2 4", "1 3 5");
-    assertThat(formatGroups(new TripleSelector(workers, 99))).containsExactly("0 1 2 3 4 5");
+    assertThat(formatGroups(workers.createSelector( 3))).containsExactly("0 2 4", "1 3 5");
+    assertThat(formatGroups(workers.createSelector( 99))).containsExactly("0 1 2 3 4 5");
   }
 
   @Test
@@ -85,6 +87,7 @@ class TripleSelectorTest {
   @Test
   void coldTripleIsWarmedWithItsOwnGroupOnly() {
     workers.tripleCount = 12;
+selector = workers.createSelector(0);
     assertThat(selector.formWarmUpGroup()).isEmpty();
     workers.healths.put("a4", Health.COLD);
 
@@ -101,7 +104,7 @@ class TripleSelectorTest {
   void stalledWorkerCannotBlameAHealthyOne(
       Health reportedHealth, Health reportingHealth, String expectedWorker) {
     workers.healths.putAll(Map.of("a1", reportedHealth, "a0", reportingHealth));
-    List<NodeDescriptor> leaders = workers.listWorkersByOperator().getFirst();
+    List<NodeDescriptor> leaders = workers.getOperators().listWorkers("a");
     assertThat(selector.chooseFailedWorker(leaders.get(1), leaders.get(0)).name())
         .isEqualTo(expectedWorker);
   }

@@ -34,13 +34,13 @@ import org.ruvale.wire.SiteColumnChunk;
 /**
  * Evaluates record expressions for every row below a watermark, and secret-shares them.
  *
- * <p>A chunk's mask seed is a PRF of the protocol version, the expression, the chained digest of
+ * <p>A chunk's mask seed is a PRF of the protocol version, the committee, the expression, the chained digest of
  * the batch that holds the chunk's last row, the chunk's index and size, and its plaintext. So
- * every replica returns the same bytes, and one mask never covers two values.
+ * every replica returns the same bytes, and one mask never covers two values. An operator can get a column's seed in one committee and its masked planes in another, but never under one mask.
  */
 public final class ColumnShareSource {
   // Must change with the operators' roles, or one of them could get both shares under one mask.
-  private static final int PROTOCOL_VERSION = 2;
+  private static final int PROTOCOL_VERSION = 3;
   private static final long MAX_CACHED_BYTES = 48 << 20;
 
   // Long enough for the other operator and the other workers to ask for the same chunk.
@@ -58,7 +58,8 @@ public final class ColumnShareSource {
           .expireAfterWrite(CACHE_LIFETIME)
           .build();
 
-  private record ChunkKey(HashCode columnDigest, int chunkIndex, int rowCount) {}
+  /** {@code columnDigest} covers the committee too. */
+private record ChunkKey(HashCode columnDigest, int chunkIndex, int rowCount) {}
 
   private record SharedChunk(
       ByteString chunkId,
@@ -84,13 +85,13 @@ public final class ColumnShareSource {
       ColumnStore.Snapshot snapshot,
       int firstChunk,
       long watermark,
-      int operatorIndex) {
+      List<String> committee, String operator) {
     // Only the first operator to ask for a chunk evaluates it.
     Supplier<ExpressionCircuit> circuit =
         Suppliers.memoize(() -> ExpressionCircuit.compile(List.of(column.expression())));
-    HashCode columnDigest = Hashing.sha256().hashString(column.text(), UTF_8);
+    HashCode columnDigest = Hashing.sha256().hashString(committee + column.text(), UTF_8);
     ColumnSharing.ShareRole role =
-        ColumnSharing.getRole(column.text(), column.getWidth(), operatorIndex);
+        ColumnSharing.getRole(column.text(), column.getWidth(), committee.indexOf(operator));
     int endChunk = Math.max(firstChunk, ColumnSharing.getChunkCount(watermark));
     return Iterables.transform(
         ContiguousSet.closedOpen(firstChunk, endChunk),

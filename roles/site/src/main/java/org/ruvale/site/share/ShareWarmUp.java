@@ -23,7 +23,9 @@ public final class ShareWarmUp {
   private static final int CALL_COUNT = 6_000;
 
   private static final int CALLS_PER_SCAN = 40;
-  private static final String QUERY =
+  private static final List<String> COMMITTEE = List.of("a", "b", "c");
+
+private static final String QUERY =
       """
       index:
         select: first
@@ -71,14 +73,14 @@ public final class ShareWarmUp {
       boolean scans = call % CALLS_PER_SCAN == 0;
       for (RecordExpression column : columns) {
         if (scans || column.equals(columns.getLast())) {
-          int operatorIndex = call % ColumnSharing.ShareRole.values().length;
+          
           source
               .shareColumn(
                   scans ? RecordExpression.parse(column.text(), snapshot.dictionary()) : column,
                   snapshot,
                   0,
                   scans ? ColumnSharing.CHUNK_ROWS : Long.SIZE,
-                  operatorIndex)
+                  COMMITTEE, COMMITTEE.get(call % COMMITTEE.size()))
               .forEach(chunk -> {
                 var _ = SiteShareResponse.newBuilder().addChunks(chunk).build().toByteArray();
               });

@@ -25,6 +25,7 @@ import org.ruvale.site.ingest.TestSite;
 import org.ruvale.wire.SiteColumnChunk;
 
 class ColumnShareSourceTest {
+private static final List<String> COMMITTEE = List.of("a", "b", "c");
   private static final RecordExpression COST = createColumn("cost");
   private static final int SEED_OPERATOR =
       ColumnSharing.getSeedOperator(COST.text(), COST.getWidth());
@@ -131,7 +132,7 @@ class ColumnShareSourceTest {
   private static List<SiteColumnChunk> shareColumn(
       RecordExpression column, ColumnStore.Snapshot snapshot, long watermark, int operator) {
     var source = new ColumnShareSource(Hashing.hmacSha256(new byte[32]), _ -> ByteString.EMPTY);
-    return Streams.stream(source.shareColumn(column, snapshot, 0, watermark, operator))
+    return Streams.stream(source.shareColumn(column, snapshot, 0, watermark, COMMITTEE, COMMITTEE.get(operator)))
         .map(SiteColumnChunk.Builder::build)
         .toList();
   }

@@ -1,5 +1,6 @@
 package org.ruvale.verification.bench;
 
+import org.ruvale.mpc.noise.NoiseKeys;
 import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -156,7 +157,7 @@ public final class CircuitBenchmark {
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     var meter = new StageMeter(network, index);
     var party = new Party(index, meter, PairKeys.exchangeFresh(meter));
-    var key = SecretBytes.copyFrom(new byte[] {(byte) index}, InsecureSecretKeyAccess.get());
+    var key = new NoiseKeys(new PairKeys(new byte[PairKeys.KEY_BYTES], new byte[PairKeys.KEY_BYTES]));
     int[][] roundsByStep = new int[4][STAGE_COUNT];
 
     List<SelectedChunk> selected = new ArrayList<>();
