@@ -38,6 +38,7 @@
     <module>clients/java</module>
     <module>launcher/cli</module>
     <module>launcher/cluster</module>
+    <module>launcher/readers</module>
     <module>tools/commands</module>
     <module>tools/synthetic</module>
     <module>tools/verification</module>

@@ -52,8 +52,8 @@ public final class CsvSource implements RowSource {
   private long lastLine;
   private long repeatedHeaderCount;
 
-  private CsvSource(Reader reader, char separator, int titleLineCount) throws IOException {
-    this.records = createReader(reader, separator, titleLineCount).iterator();
+  private CsvSource(Reader reader, char separator, char quote, int titleLineCount) throws IOException {
+    this.records = createReader(reader, separator, quote, titleLineCount).iterator();
     this.separator = CharMatcher.is(separator);
     this.titleLineCount = titleLineCount;
     lastLine = titleLineCount;
@@ -65,7 +65,7 @@ public final class CsvSource implements RowSource {
     checkQuotedCells(header);
   }
 
-  static CsvSource open(InputStream input, InputFormat format) throws IOException {
+  static CsvSource open(InputStream input, InputFormat format, Quoting quoting) throws IOException {
     BufferedReader reader = decodeText(input, format);
     char[] prefix = new char[HEADER_SEARCH_CHARS];
     reader.mark(prefix.length + 1);
@@ -79,7 +79,11 @@ public final class CsvSource implements RowSource {
           for (int skippedCount = 0; skippedCount < index; skippedCount++) {
             reader.readLine();
           }
-          var source = new CsvSource(reader, separator, index);
+          boolean hasLiteralQuotes =
+              quoting == Quoting.LITERAL_BETWEEN_TABS
+                  && separator == '\t'
+                  && lines.get(index).indexOf('"') < 0;
+          var source = new CsvSource(reader, separator, hasLiteralQuotes ? '\0' : '"', index);
           source.checkTitleLines(lines.subList(0, index), separator, format);
           return source;
         }
@@ -112,7 +116,7 @@ public final class CsvSource implements RowSource {
       return "the file is not text in the configured charset; for UTF-16, set charset";
     }
     if (JSON_START.matcher(text).lookingAt()) {
-      return "the file is JSON, which a site does not read; export CSV or Parquet";
+      return "the file is JSON, which a site does not read; export CSV or Parquet, or read a FHIR export with ingest --fhir";
     }
     if (PATIENT_ID_HEADER.matcher(text).lookingAt()) {
       return "the header has patient_id but no record_id, which identifies one encounter and not a"
@@ -146,7 +150,7 @@ public final class CsvSource implements RowSource {
   /** Returns a row without cells if {@code line} is empty or malformed. */
   private static Row parseLine(String line, char separator) {
     try {
-      return createReader(new StringReader(line), separator, 0).stream()
+      return createReader(new StringReader(line), separator, '"', 0).stream()
           .findFirst()
           .orElse(new Row(0, List.of()));
     } catch (CsvParseException e) {
@@ -154,8 +158,9 @@ public final class CsvSource implements RowSource {
     }
   }
 
-  private static CsvReader<Row> createReader(Reader reader, char separator, int titleLineCount) {
+  private static CsvReader<Row> createReader(Reader reader, char separator, char quote, int titleLineCount) {
     return CsvReader.builder()
+        .quoteCharacter(quote)
         .fieldSeparator(separator)
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.query.schema.DataDictionary;
@@ -70,6 +72,19 @@ public record Header(
       throw new InvalidBatchException(errors, errors.size());
     }
     return new Header(row, cellIndexes, ignoredColumns, unnamedIndexes);
+  }
+
+  /** Returns the name after {@code column_names} of each column that is not ignored, by index. */
+  public static SortedMap<Integer, String> mapNames(List<String> names, InputFormat format) {
+    var row = new Row(1, names);
+    SortedMap<Integer, String> mappedNames = new TreeMap<>();
+    for (int index = 0; index < names.size(); index++) {
+      if (!isIgnored(row, index, format)) {
+        String name = mapName(row, index, format);
+        mappedNames.put(index, name.equals(getName(row, index)) ? row.getCell(index) : name);
+      }
+    }
+    return mappedNames;
   }
 
   /** Returns the known columns that are most similar to {@code name}. */

@@ -33,6 +33,13 @@ public interface RowSource extends Closeable {
     UNSUPPORTED
   }
 
+  /** The meaning of a quotation mark in a text file. */
+  enum Quoting {
+    STANDARD,
+    /** It is text if the header has tabs and no quotes, as in OHDSI's vocabulary files. */
+    LITERAL_BETWEEN_TABS
+  }
+
   Row getHeader();
 
   CellType getCellType(int index);
@@ -55,18 +62,28 @@ public interface RowSource extends Closeable {
       UnaryOperator<InputStream> observeContent,
       Path spoolDirectory)
       throws IOException {
-    InputStream input = new BufferedInputStream(upload, BUFFER_BYTES);
-    if (hasPrefix(input, 0x1f, 0x8b)) {
-      input = new GzipInput(input);
-    }
-    input = new BufferedInputStream(observeContent.apply(input), BUFFER_BYTES);
+    return openContent(
+        observeContent.apply(decompressInput(upload)), format, Quoting.STANDARD, spoolDirectory);
+  }
+
+  /** Returns the content of {@code file}, which is plain or in gzip. */
+  static InputStream decompressInput(InputStream file) throws IOException {
+    InputStream input = new BufferedInputStream(file, BUFFER_BYTES);
+    return hasPrefix(input, 0x1f, 0x8b) ? new GzipInput(input) : input;
+  }
+
+  /** Opens uncompressed CSV or Parquet. */
+  static RowSource openContent(
+      InputStream content, InputFormat format, Quoting quoting, Path spoolDirectory)
+      throws IOException {
+    InputStream input = new BufferedInputStream(content, BUFFER_BYTES);
     if (hasPrefix(input, 'P', 'K', 3, 4) || hasPrefix(input, 0xd0, 0xcf, 0x11, 0xe0)) {
       throw new InvalidBatchException(
           1, "the file is a spreadsheet or a ZIP archive; save it as CSV or Parquet");
     }
     return hasPrefix(input, 'P', 'A', 'R', '1')
         ? ParquetSource.open(input, format, spoolDirectory)
-        : CsvSource.open(input, format);
+        : CsvSource.open(input, format, quoting);
   }
 
   private static boolean hasPrefix(InputStream input, int... prefix) throws IOException {

@@ -1,0 +1,2 @@
+/** Reads FHIR R4 Bulk Data exports. */
+package org.ruvale.readers.fhir;

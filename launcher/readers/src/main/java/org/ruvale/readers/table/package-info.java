@@ -1,0 +1,2 @@
+/** Streams the rows of named tables from files or from PostgreSQL. */
+package org.ruvale.readers.table;
