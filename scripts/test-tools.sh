@@ -15,6 +15,17 @@ install_test_tools() {
     echo "${packages[*]}" >$stamp
   fi
   export PATH="$root/.toolchain/test/bin:$PATH"
+  install_postgresql
+}
+
+# The tests of the OMOP reader start a server from this prefix.
+install_postgresql() {
+  [ -x .toolchain/postgresql/bin/postgres ] && return
+  rm -rf .toolchain/postgresql
+  install_package postgresql postgresql=17 || {
+    echo "The tests need PostgreSQL from conda-forge. Install micromamba and run this command again." >&2
+    exit 1
+  }
 }
 
 install_browser() {

@@ -24,7 +24,21 @@ class ArchitectureTest {
 
   @Test
   void noRoleDependsOnAnotherRole() {
-    ROLES.forEach(role -> checkUsers(role, "cli", "verification"));
+    ROLES.forEach(role -> checkUsers(role, "cli", "readers", "verification"));
+  }
+
+  @Test
+  void readersUseOnlyTheFileFormatsOfASiteAndOnlyTheCommandUsesThem() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(listPackages("readers"))
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("org.ruvale..")
+                .and(
+                    resideOutsideOfPackages(listPackages("readers", "site.input", "query.schema"))))
+        .check(CLASSES);
+    checkUsers("readers", "cli");
   }
 
   @Test

@@ -69,6 +69,11 @@ public final class RefusalException extends IOException {
             .put("detail", problem.path("detail").asString("") + UNKNOWN_OUTCOME_SUFFIX));
   }
 
+  /** Returns this refusal with another problem document. */
+  public RefusalException withProblem(JsonNode newProblem) {
+    return new RefusalException(httpStatus, retryDelay, newProblem);
+  }
+
   public int getHttpStatus() {
     return httpStatus;
   }

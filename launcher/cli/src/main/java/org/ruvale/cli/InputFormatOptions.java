@@ -1,10 +1,15 @@
 package org.ruvale.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.site.input.InputFormat;
 import picocli.CommandLine.Option;
 
 /** Overrides, for one ingest command, the input format in the site's configuration. */
@@ -44,6 +49,22 @@ final class InputFormatOptions {
       paramLabel = "HEADER",
       description = "Leave the file's HEADER out. '#1' is the first column, if it has no name.")
   List<String> ignoredColumns = new ArrayList<>();
+
+  InputFormat createFormat() {
+    Map<String, String> columnNames = new HashMap<>();
+    for (String mapping : columnMappings) {
+      int separator = mapping.lastIndexOf('=');
+      checkArgument(separator > 0, "--column is '%s'; expected HEADER=COLUMN", mapping);
+      columnNames.put(mapping.substring(0, separator), mapping.substring(separator + 1));
+    }
+    return new InputFormat(
+        columnNames,
+        ignoredColumns,
+        dateFormat,
+        requireNonNullElse(charset, InputFormat.DEFAULT.charset()),
+        decimalSeparator,
+        timeZone);
+  }
 
   List<Map.Entry<String, String>> listParameters() {
     List<Map.Entry<String, String>> parameters = new ArrayList<>();

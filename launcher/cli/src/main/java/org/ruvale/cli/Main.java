@@ -54,6 +54,7 @@ public final class Main {
     commands.put("epoch", () -> new EpochCommand());
     commands.put("project", () -> new ProjectCommand());
     commands.put("query", () -> new QueryCommand());
+    commands.put("code-list", () -> new CodeListCommand());
     commands.put("site", () -> new SiteCommand());
     commands.put("node", () -> new NodeCommand());
     commands.put("network", () -> new NetworkCommand());
@@ -106,9 +107,11 @@ public final class Main {
     for (JsonNode error : refusal.getProblem().path("errors")) {
       String column =
           error.hasNonNull("column") ? ", column " + error.path("column").asString() : "";
-      text.append("\n  line ")
-          .append(error.path("line").asString("?"))
-          .append(Tables.escapeControlCharacters(column + ": " + error.path("cause").asString("")));
+      String position = error.path("source").asString("line " + error.path("line").asString("?"));
+      text.append("\n  ")
+          .append(
+              Tables.escapeControlCharacters(
+                  position + column + ": " + error.path("cause").asString("")));
     }
     return text.toString();
   }

@@ -39,7 +39,11 @@ record RejectsFile(Path path) {
                     (error.has("column") ? error.get("column").asString() + ": " : "")
                         + error.path("cause").asString())
                 .collect(joining(" | "));
-        csv.writeRecord(prependCells(row.path("line").asString(), causes, row.path("cells")));
+        csv.writeRecord(
+            prependCells(
+                row.path("line").asString(),
+                (row.has("source") ? row.get("source").asString() + ": " : "") + causes,
+                row.path("cells")));
       }
     }
     receipt.remove(List.of("header", "rejected_rows"));

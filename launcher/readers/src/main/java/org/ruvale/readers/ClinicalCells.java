@@ -40,7 +40,8 @@ public final class ClinicalCells {
   public boolean addSourceCode(String code) {
     // A site reads 78791.0 as an exported integer.
     String integer = NumericText.removeZeroFraction(code);
-    boolean isNumber = DIGITS.matchesAllOf(integer) && (integer.equals(code) || integer.length() > 3);
+    boolean isNumber =
+        DIGITS.matchesAllOf(integer) && (integer.equals(code) || integer.length() > 3);
     return (!isNumber || SNOMED_ID.matcher(integer).matches()) && concepts.addCode(code);
   }
 

@@ -18,7 +18,7 @@ public final class CodeCell {
   }
 
   /** Requires a digit, because source values are often words, and these can be names. */
-  private static boolean isCode(String text) {
+  public static boolean isCode(String text) {
     int digitCount = 0;
     int letterCount = 0;
     for (int index = 0; index < text.length(); index++) {

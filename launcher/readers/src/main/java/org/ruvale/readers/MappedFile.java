@@ -21,7 +21,8 @@ record MappedFile(Arena arena, MemorySegment memory) implements AutoCloseable {
     try (FileChannel file =
         FileChannel.open(
             Files.createTempFile(directory, "index", ""), READ, WRITE, DELETE_ON_CLOSE)) {
-      // On a full disk, a write fails with an exception; a store to a sparse mapping, with a signal.
+      // On a full disk, a write fails with an exception; a store to a sparse mapping, with a
+      // signal.
       ByteBuffer zeros = ByteBuffer.allocate(BLOCK_BYTES);
       while (file.position() < minByteCount) {
         file.write(zeros.clear());

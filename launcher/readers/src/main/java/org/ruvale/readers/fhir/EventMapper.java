@@ -19,7 +19,9 @@ import org.ruvale.readers.fhir.Elements.Quantity;
 import org.ruvale.readers.fhir.Elements.Reference;
 import org.ruvale.readers.fhir.Resource.Event;
 
-/** Maps an event to clinical cells. Methods throw {@link IllegalArgumentException} if it is invalid. */
+/**
+ * Maps an event to clinical cells. Methods throw {@link IllegalArgumentException} if it is invalid.
+ */
 record EventMapper(References references, Notes notes) {
   static final String MISSING_RESOURCE_REMEDY =
       "; for an incremental export, give the earlier ones with --references";
@@ -85,7 +87,8 @@ record EventMapper(References references, Notes notes) {
     String startDate = selectDate(start);
     String endDate = selectDate(end);
     // The day of recording would misplace a partial date, and can follow the end.
-    if (start == null && (endDate.isEmpty() || getText(event.recordedTime).compareTo(endDate) <= 0)) {
+    if (start == null
+        && (endDate.isEmpty() || getText(event.recordedTime).compareTo(endDate) <= 0)) {
       startDate = selectDate(event.recordedTime);
     }
     var cells =
@@ -129,7 +132,9 @@ record EventMapper(References references, Notes notes) {
   }
 
   private String findEncounterType(Event encounter) {
-    return switch (encounter.encounterClass == null ? "" : getText(encounter.encounterClass.code())) {
+    return switch (encounter.encounterClass == null
+        ? ""
+        : getText(encounter.encounterClass.code())) {
       case "IMP", "ACUTE", "NONAC", "inpatient" -> "inpatient";
       case "EMER", "emergency" -> "emergency";
       case "AMB", "HH", "VR", "FLD", "SS", "OBSENC", "PRENC", "ambulatory", "outpatient" ->
@@ -209,7 +214,8 @@ record EventMapper(References references, Notes notes) {
       String element = "diagnosis.condition";
       Event contained = References.findContained(encounter, reference, Event.class, element);
       if (contained != null) {
-        addDiagnoses(findExcludedState(contained).isEmpty() ? contained.code : null, cells.diagnoses);
+        addDiagnoses(
+            findExcludedState(contained).isEmpty() ? contained.code : null, cells.diagnoses);
         continue;
       }
       var target = references.resolveReference(reference, ResourceType.CONDITION, element);

@@ -57,7 +57,8 @@ record Export(List<NdjsonFile> files, Multiset<String> expectedCounts, boolean i
           || (NDJSON_NAME.matcher(name).matches() && !LOG_NAME.matcher(name).matches())) {
         ResourceType type = ResourceType.findType(typeName);
         filesByRank
-            .computeIfAbsent(type == null ? Integer.MAX_VALUE : type.ordinal(), _ -> new ArrayList<>())
+            .computeIfAbsent(
+                type == null ? Integer.MAX_VALUE : type.ordinal(), _ -> new ArrayList<>())
             .add(file);
       } else {
         notes.countRow("files without resources, which are not read");
@@ -65,7 +66,9 @@ record Export(List<NdjsonFile> files, Multiset<String> expectedCounts, boolean i
     }
     checkArgument(!filesByRank.isEmpty(), "%s has no NDJSON file of FHIR resources", directory);
     return new Export(
-        filesByRank.values().stream().flatMap(List::stream).toList(), expectedCounts, isIncremental);
+        filesByRank.values().stream().flatMap(List::stream).toList(),
+        expectedCounts,
+        isIncremental);
   }
 
   private static JsonNode readManifest(Path path) throws IOException {

@@ -91,7 +91,8 @@ public record FhirReader(Path directory, List<Path> earlierExports, boolean isSn
         if (content instanceof Malformed(String cause)) {
           throw file.getSource().createFailure(line, cause);
         }
-        if (content instanceof Parsed(ResourceType type, Resource resource) && resource.id != null) {
+        if (content instanceof Parsed(ResourceType type, Resource resource)
+            && resource.id != null) {
           converter.addReferenceTarget(type, resource.id, resource);
         }
       });

@@ -45,7 +45,9 @@ final class PatientIdentity {
             patientId,
             getText(patient.gender).isBlank() ? "unknown" : getText(patient.gender),
             birthDate,
-            birthDate.matches("(18|19|20)\\d\\d(-\\d\\d)?") ? birthDate.substring(0, YEAR_LENGTH) : "",
+            birthDate.matches("(18|19|20)\\d\\d(-\\d\\d)?")
+                ? birthDate.substring(0, YEAR_LENGTH)
+                : "",
             getList(name.given()).stream().findFirst().orElse(""),
             getText(name.family()),
             String.join(" ", getList(address.line())),

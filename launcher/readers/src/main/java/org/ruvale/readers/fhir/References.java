@@ -73,7 +73,9 @@ final class References implements AutoCloseable {
   Target resolveReference(Reference reference, ResourceType expectedType, String element) {
     String text = getText(reference.reference());
     String typeName = expectedType.typeName;
-    if (text.startsWith(typeName) && text.lastIndexOf('/') == typeName.length() && text.indexOf('?') < 0) {
+    if (text.startsWith(typeName)
+        && text.lastIndexOf('/') == typeName.length()
+        && text.indexOf('?') < 0) {
       return new Target(typeName, text.substring(typeName.length() + 1));
     }
     if (reference.type() != null) {

@@ -74,7 +74,13 @@ abstract sealed class Resource {
     @Nullable Period period;
 
     @JsonProperty("effectiveDateTime")
-    @JsonAlias({"effectiveInstant", "onsetDateTime", "performedDateTime", "authoredOn", "whenHandedOver"})
+    @JsonAlias({
+      "effectiveInstant",
+      "onsetDateTime",
+      "performedDateTime",
+      "authoredOn",
+      "whenHandedOver"
+    })
     @Nullable String eventTime;
 
     @JsonProperty("recordedDate")

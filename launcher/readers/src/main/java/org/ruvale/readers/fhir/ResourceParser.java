@@ -68,7 +68,8 @@ final class ResourceParser {
         } catch (JacksonException _) {
           content = new Malformed("the line is truncated, or is not JSON in UTF-8");
         }
-        lines.add(new Line((start == null ? parser.currentLocation() : start).getLineNr(), content));
+        lines.add(
+            new Line((start == null ? parser.currentLocation() : start).getLineNr(), content));
         if (content instanceof Malformed) {
           return new Block(lines, 0);
         }

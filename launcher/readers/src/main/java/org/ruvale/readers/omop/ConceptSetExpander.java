@@ -56,18 +56,23 @@ public final class ConceptSetExpander {
     }
     vocabulary
         .getTable("concept_ancestor")
-        .readParts(List.of("ancestor_concept_id"), Set.of("descendant_concept_id"), cursor -> {
-          int ancestorIndex = cursor.getColumn("ancestor_concept_id");
-          int descendantIndex = cursor.getColumn("descendant_concept_id");
-          checkArgument(
-              cursor.advanceRow(), "%s has no rows, so no descendants", cursor.getSource().name());
-          do {
-            long ancestor = Ids.requireConceptId(cursor, ancestorIndex);
-            if (ancestors.contains(ancestor)) {
-              descendants.put(ancestor, Ids.requireConceptId(cursor, descendantIndex));
-            }
-          } while (cursor.advanceRow());
-        });
+        .readParts(
+            List.of("ancestor_concept_id"),
+            Set.of("descendant_concept_id"),
+            cursor -> {
+              int ancestorIndex = cursor.getColumn("ancestor_concept_id");
+              int descendantIndex = cursor.getColumn("descendant_concept_id");
+              checkArgument(
+                  cursor.advanceRow(),
+                  "%s has no rows, so no descendants",
+                  cursor.getSource().name());
+              do {
+                long ancestor = Ids.requireConceptId(cursor, ancestorIndex);
+                if (ancestors.contains(ancestor)) {
+                  descendants.put(ancestor, Ids.requireConceptId(cursor, descendantIndex));
+                }
+              } while (cursor.advanceRow());
+            });
   }
 
   private void loadMappedConcepts(List<Item> items, Tables vocabulary) throws IOException {
@@ -81,29 +86,34 @@ public final class ConceptSetExpander {
     }
     vocabulary
         .getTable("concept_relationship")
-        .readParts(List.of("concept_id_1"), Set.of(), cursor -> {
-          int sourceIndex = cursor.getColumn("concept_id_1");
-          int targetIndex = cursor.getColumn("concept_id_2");
-          int relationshipIndex = cursor.getColumn("relationship_id");
-          int invalidIndex = cursor.findColumn("invalid_reason");
-          while (cursor.advanceRow()) {
-            long target = Ids.requireConceptId(cursor, targetIndex);
-            if (targets.contains(target)
-                && cursor.getCell(relationshipIndex).equals("Maps to")
-                && cursor.getCell(invalidIndex).isEmpty()) {
-              mappedConcepts.put(target, Ids.requireConceptId(cursor, sourceIndex));
-            }
-          }
-        });
+        .readParts(
+            List.of("concept_id_1"),
+            Set.of(),
+            cursor -> {
+              int sourceIndex = cursor.getColumn("concept_id_1");
+              int targetIndex = cursor.getColumn("concept_id_2");
+              int relationshipIndex = cursor.getColumn("relationship_id");
+              int invalidIndex = cursor.findColumn("invalid_reason");
+              while (cursor.advanceRow()) {
+                long target = Ids.requireConceptId(cursor, targetIndex);
+                if (targets.contains(target)
+                    && cursor.getCell(relationshipIndex).equals("Maps to")
+                    && cursor.getCell(invalidIndex).isEmpty()) {
+                  mappedConcepts.put(target, Ids.requireConceptId(cursor, sourceIndex));
+                }
+              }
+            });
   }
 
   private void loadMembers(List<Item> items, Tables vocabulary) throws IOException {
     Set<Long> ids = items.stream().flatMap(item -> listConcepts(item).stream()).collect(toSet());
-    Vocabulary.scanConcepts(vocabulary.getTable("concept"), (id, concept) -> {
-      if (ids.contains(id)) {
-        members.put(id, new Member(concept.vocabulary(), concept.code()));
-      }
-    });
+    Vocabulary.scanConcepts(
+        vocabulary.getTable("concept"),
+        (id, concept) -> {
+          if (ids.contains(id)) {
+            members.put(id, new Member(concept.vocabulary(), concept.code()));
+          }
+        });
     Set<Long> unknownIds =
         items.stream()
             .map(Item::conceptId)

@@ -17,7 +17,8 @@ import org.ruvale.readers.table.Cursor;
 /** Converts the current row of an {@link EventTable} to clinical cells. */
 final class EventConverter {
   private static final int DATE_LENGTH = "2025-01-31".length();
-  private static final Pattern MIDNIGHT = Pattern.compile("[T ]00:00(:00(\\.0+)?)?(Z|\\+00(:00)?)?");
+  private static final Pattern MIDNIGHT =
+      Pattern.compile("[T ]00:00(:00(\\.0+)?)?(Z|\\+00(:00)?)?");
   private static final Pattern NUMBER_WITH_COMMA =
       Pattern.compile("[+-]?(\\d*|\\d{1,3}(\\.\\d{3})+)(,\\d*)?([eE][+-]?\\d+)?");
 

@@ -37,14 +37,10 @@ public record OmopReader(
     String location, String identities, InputFormat format, Map<String, String> environment) {
   private static final String NO_IDENTITIES = "none";
 
-  public boolean isDatabase() {
-    return PostgresLocation.isUrl(location);
-  }
-
   /** Returns the location, without credentials. */
   @Override
   public String toString() {
-    return isDatabase() ? new PostgresLocation(location, environment).toString() : location;
+    return PostgresLocation.removeCredentials(location);
   }
 
   /**
@@ -106,14 +102,15 @@ public record OmopReader(
   }
 
   private Tables openTables(Path scratchDirectory) throws IOException {
-    if (!isDatabase()) {
+    if (!PostgresLocation.isUrl(location)) {
       return new DirectoryTables(Path.of(location), format.charset(), scratchDirectory);
     }
     List<String> names =
         Stream.of(
                 Stream.of("person", "concept"),
                 Stream.of(EventTable.values()).map(EventTable::getName),
-                Stream.of(identities).filter(_ -> !identities.equals(NO_IDENTITIES) && !isIndexFile()))
+                Stream.of(identities)
+                    .filter(_ -> !identities.equals(NO_IDENTITIES) && !isIndexFile()))
             .flatMap(group -> group)
             .toList();
     return PostgresTables.openSnapshot(new PostgresLocation(location, environment), names);
@@ -164,7 +161,8 @@ public record OmopReader(
                     .formatted(table.getName(), table.getKeyColumn()));
       }
       try {
-        String identity = persons.getIdentity(Ids.parseKey(cursor.getCell(personIndex), "person_id"));
+        String identity =
+            persons.getIdentity(Ids.parseKey(cursor.getCell(personIndex), "person_id"));
         ClinicalCells cells = converter.convertRow(key);
         writer.writeRecord(cursor.getPosition(), recordId, identity, cells);
       } catch (IllegalArgumentException e) {

@@ -80,11 +80,13 @@ final class Persons implements AutoCloseable {
   /** Loads the patient index. Its other columns go to the site, which knows the network's. */
   void loadIndex(Table index, InputFormat format) throws IOException {
     List<String> keyNames = new ArrayList<>(KEY_COLUMNS);
-    format.columnNames().forEach((name, column) -> {
-      if (KEY_COLUMNS.contains(column)) {
-        keyNames.add(name);
-      }
-    });
+    format
+        .columnNames()
+        .forEach((name, column) -> {
+          if (KEY_COLUMNS.contains(column)) {
+            keyNames.add(name);
+          }
+        });
     index.readParts(keyNames, Set.of(), cursor -> loadIndexPart(cursor, format));
   }
 
@@ -111,32 +113,35 @@ final class Persons implements AutoCloseable {
         Integer index = indexes.get(column);
         cells.add(index == null ? "" : cursor.getText(index).replace("\0", ""));
       }
-      putOnce(indexRows, Ids.readKey(cursor, keyIndex), String.join("\0", cells), cursor, keyColumn);
+      putOnce(
+          indexRows, Ids.readKey(cursor, keyIndex), String.join("\0", cells), cursor, keyColumn);
     }
   }
 
   /** Returns the index of each column that is not ignored, under its name in a site's file. */
   private static Map<String, Integer> resolveColumns(Cursor cursor, InputFormat format) {
     Map<String, Integer> indexes = new LinkedHashMap<>();
-    Header.mapNames(cursor.getHeader(), format).forEach((index, name) -> {
-      String column =
-          Stream.concat(KEY_COLUMNS.stream(), PERSON_COLUMNS.stream())
-              .filter(known -> Header.normalizeName(known).equals(Header.normalizeName(name)))
-              .findFirst()
-              .orElse(name);
-      checkArgument(
-          indexes.put(column, index) == null,
-          "%s has two columns %s",
-          cursor.getSource().name(),
-          column);
-    });
+    Header.mapNames(cursor.getHeader(), format)
+        .forEach((index, name) -> {
+          String column =
+              Stream.concat(KEY_COLUMNS.stream(), PERSON_COLUMNS.stream())
+                  .filter(known -> Header.normalizeName(known).equals(Header.normalizeName(name)))
+                  .findFirst()
+                  .orElse(name);
+          checkArgument(
+              indexes.put(column, index) == null,
+              "%s has two columns %s",
+              cursor.getSource().name(),
+              column);
+        });
     return indexes;
   }
 
   void loadPersons(Table persons, Notes notes) throws IOException {
     persons.readParts(
         List.of(PERSON_ID),
-        Set.of(SOURCE_VALUE, "gender_concept_id", "year_of_birth", "month_of_birth", "day_of_birth"),
+        Set.of(
+            SOURCE_VALUE, "gender_concept_id", "year_of_birth", "month_of_birth", "day_of_birth"),
         cursor -> loadPersonPart(cursor, notes));
   }
 

@@ -58,11 +58,13 @@ final class Vocabulary implements AutoCloseable {
   }
 
   void loadConcepts(Table conceptTable) throws IOException {
-    scanConcepts(conceptTable, (id, concept) -> {
-      if (id != 0 && !SKIPPED_VOCABULARIES.contains(concept.vocabulary())) {
-        concepts.putValue(Long.toString(id), concept.vocabulary() + '\0' + concept.code());
-      }
-    });
+    scanConcepts(
+        conceptTable,
+        (id, concept) -> {
+          if (id != 0 && !SKIPPED_VOCABULARIES.contains(concept.vocabulary())) {
+            concepts.putValue(Long.toString(id), concept.vocabulary() + '\0' + concept.code());
+          }
+        });
   }
 
   Concept getConcept(long id) {

@@ -56,6 +56,11 @@ public final class PostgresLocation {
     return URL_START.matcher(text).matches();
   }
 
+  /** Returns the host and database of a URL, and any other text unchanged. */
+  public static String removeCredentials(String text) {
+    return isUrl(text) ? new PostgresLocation(text, Map.of()).name : text;
+  }
+
   private static String decodeText(String text) {
     checkUrl(text.matches("([^%]|%\\p{XDigit}{2})*"));
     return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);

@@ -52,7 +52,8 @@ public final class CsvSource implements RowSource {
   private long lastLine;
   private long repeatedHeaderCount;
 
-  private CsvSource(Reader reader, char separator, char quote, int titleLineCount) throws IOException {
+  private CsvSource(Reader reader, char separator, char quote, int titleLineCount)
+      throws IOException {
     this.records = createReader(reader, separator, quote, titleLineCount).iterator();
     this.separator = CharMatcher.is(separator);
     this.titleLineCount = titleLineCount;
@@ -158,7 +159,8 @@ public final class CsvSource implements RowSource {
     }
   }
 
-  private static CsvReader<Row> createReader(Reader reader, char separator, char quote, int titleLineCount) {
+  private static CsvReader<Row> createReader(
+      Reader reader, char separator, char quote, int titleLineCount) {
     return CsvReader.builder()
         .quoteCharacter(quote)
         .fieldSeparator(separator)
