@@ -235,14 +235,13 @@ class StandbySharesTest {
 
   @Test
   void noNodeSendsAnOperatorTheThirdShare() {
-    var columns =
+    var state =
         StandbySites.findState(checked.cluster.admin.getControl().readState(), STANDBY_SITE)
-            .orElseThrow()
-            .getColumnsList();
+            .orElseThrow();
     var request =
         StandbyChunkRequest.newBuilder()
             .setSite(STANDBY_SITE)
-            .setLayoutId(new StandbyLayout(columns).getId())
+            .setLayoutId(new StandbyLayout(state, local.getNetwork().aggregatorOperators()).getId())
             .setRowCount(ColumnSharing.CHUNK_ROWS)
             .build();
     try (var channels = new RpcChannels(loadIdentity(listWorkers(0).getFirst().getDirectory()))) {

@@ -28,6 +28,11 @@ public final class StandbySites {
     }
   }
 
+  /** Returns the sharing that has the durable batches: the previous one, until it is replaced. */
+  public static StandbyState getServingState(StandbyState state) {
+    return state.hasPrevious() ? state.getPrevious() : state;
+  }
+
   /**
    * Returns the last watermark that a new epoch may have for {@code site}: its log's end, or as
    * much of it as has durable standby shares.
@@ -35,7 +40,7 @@ public final class StandbySites {
   public static ControlWatermark getPublishableHead(NetworkState state, String site) {
     ControlWatermark published = NetworkState.getWatermark(state.latestEpoch(), site);
     return findState(state, site)
-        .map(StandbyState::getDurable)
+        .map(standby -> getServingState(standby).getDurable())
         .map(durable -> durable.getBatchCount() > published.getBatchCount() ? durable : published)
         .orElseGet(() -> state.getHead(site));
   }

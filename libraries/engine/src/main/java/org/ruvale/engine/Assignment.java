@@ -1,19 +1,19 @@
 package org.ruvale.engine;
 
-import org.ruvale.wire.AggregatorEvaluateRequest;
-import org.ruvale.config.Committee;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.ruvale.config.Committee;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.transport.SessionFailure;
+import org.ruvale.wire.AggregatorEvaluateRequest;
 import org.ruvale.wire.AggregatorTriple;
 
 /**
@@ -22,16 +22,20 @@ import org.ruvale.wire.AggregatorTriple;
  * @param triples the workers of each, in party order; a lease has one triple
  * @param tripleIndex that of this worker's triple
  */
-public record Assignment(Committee committee, List<List<NodeDescriptor>> triples, int tripleIndex, int partyIndex) {
+public record Assignment(
+    Committee committee, List<List<NodeDescriptor>> triples, int tripleIndex, int partyIndex) {
   /**
-   * Checks that each triple has one worker of each operator of the attempt's committee, so that no request can route two
-   * shares to one operator, or any share to another role.
+   * Checks that each triple has one worker of each operator of the attempt's committee, so that no
+   * request can route two shares to one operator, or any share to another role.
    *
    * @throws SessionFailure naming a worker that {@code network} lacks, so that a retry avoids it
    */
   static Assignment create(
-      AggregatorEvaluateRequest attempt, List<AggregatorTriple> requested, NodeDescriptor self, NetworkConfig network) {
-Committee committee = getCommittee(attempt, self, network);
+      AggregatorEvaluateRequest attempt,
+      List<AggregatorTriple> requested,
+      NodeDescriptor self,
+      NetworkConfig network) {
+    Committee committee = getCommittee(attempt, self, network);
     List<List<NodeDescriptor>> triples = new ArrayList<>();
     Set<String> names = new HashSet<>();
     int tripleIndex = -1;
@@ -47,18 +51,31 @@ Committee committee = getCommittee(attempt, self, network);
     }
     checkRequest(tripleIndex >= 0, "no triple names " + self.name());
     return new Assignment(
-        committee, triples, tripleIndex, committee.getPartyIndex(self.organization())); }
+        committee, triples, tripleIndex, committee.getPartyIndex(self.organization()));
+  }
 
-/** Returns the attempt's committee, which must be one of {@code network} with {@code self}. */
-static Committee getCommittee(AggregatorEvaluateRequest attempt, NodeDescriptor self, NetworkConfig network) {
- List<String> operators = attempt.getCommittee().getOperatorsList();
- return network.getOperators().findCommittee(operators).filter(_ -> operators.contains(self.organization()))
-   .orElseThrow(() -> SessionFailure.forWorker(self.name(), "is in no committee %s in version %d of the network description".formatted(operators, network.version())));
-}
+  /** Returns the attempt's committee, which must be one of {@code network} with {@code self}. */
+  static Committee getCommittee(
+      AggregatorEvaluateRequest attempt, NodeDescriptor self, NetworkConfig network) {
+    List<String> operators = attempt.getCommittee().getOperatorsList();
+    return network
+        .getOperators()
+        .findCommittee(operators)
+        .filter(_ -> operators.contains(self.organization()))
+        .orElseThrow(() ->
+            SessionFailure.forWorker(
+                self.name(),
+                "is in no committee %s in version %d of the network description"
+                    .formatted(operators, network.version())));
+  }
 
   /** Returns the triple's worker at {@code partyIndex}, which must be one of that operator. */
-  static NodeDescriptor getWorker(
-      Committee committee, AggregatorTriple triple, int partyIndex, NodeDescriptor self, NetworkConfig network) {
+  public static NodeDescriptor getWorker(
+      Committee committee,
+      AggregatorTriple triple,
+      int partyIndex,
+      NodeDescriptor self,
+      NetworkConfig network) {
     checkRequest(triple.getWorkersCount() == Party.COUNT, "a triple needs three workers");
     String name = triple.getWorkers(partyIndex);
     NodeDescriptor worker =

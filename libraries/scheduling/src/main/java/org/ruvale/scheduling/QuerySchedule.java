@@ -38,9 +38,6 @@ public final class QuerySchedule {
    */
   private static final double MAX_BACKLOG_RATIO = 1.5;
 
-  /** A slower triple would delay every lease with the rows that it forwards. */
-  private static final double MIN_OWNER_RELATIVE_RATE = 1 / 8.0;
-
   /** How the tasks are divided. */
   public enum Policy {
     EARLIEST_FINISH,
@@ -349,10 +346,7 @@ public final class QuerySchedule {
   }
 
   private void addLeases(Choice choice, List<Node> siblings, boolean isHedge, double nowSeconds) {
-    List<String> usable = choice.group().usableTriples();
-    List<String> fastTriples =
-        usable.stream().filter(x -> loads.getRelativeRate(x) >= MIN_OWNER_RELATIVE_RATE).toList();
-    List<String> rowOwners = fastTriples.isEmpty() ? usable : fastTriples;
+    List<String> rowOwners = loads.selectRowOwners(choice.group().usableTriples());
     choice
         .division()
         .tasksByTriple()

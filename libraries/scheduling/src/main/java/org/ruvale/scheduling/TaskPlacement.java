@@ -1,10 +1,10 @@
 package org.ruvale.scheduling;
 
-import com.google.common.collect.Maps;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import java.util.BitSet;
 import java.util.Collection;
@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -45,7 +46,11 @@ public final class TaskPlacement {
     homesByTask =
         IntStream.range(0, TASK_COUNT)
             .mapToObj(task ->
-                triples.stream().collect(Comparators.greatest(HOME_COUNT, Comparator.comparing(keysByTriple::get, compareScores(task)))))
+                triples.stream()
+                    .collect(
+                        Comparators.greatest(
+                            HOME_COUNT,
+                            Comparator.comparing(keysByTriple::get, compareScores(task)))))
             .toList();
   }
 
@@ -98,6 +103,22 @@ public final class TaskPlacement {
         .filter(task -> homesByTask.get(task).contains(triple))
         .forEach(tasks::set);
     return tasks;
+  }
+
+  /** Returns the homes of {@code task}, the first home first. */
+  public List<String> getHomes(int task) {
+    return homesByTask.get(task);
+  }
+
+  /** Gives each task to its first home among {@code usable}, or else its highest usable triple. */
+  public Map<String, BitSet> assignTasks(Collection<String> usable) {
+    Map<String, BitSet> tasksByTriple = new TreeMap<>();
+    for (int task = 0; task < TASK_COUNT; task++) {
+      tasksByTriple
+          .computeIfAbsent(listCandidates(task, usable).getFirst(), _ -> new BitSet())
+          .set(task);
+    }
+    return tasksByTriple;
   }
 
   /** Returns the homes of {@code task} among {@code usable}, or else its highest usable triple. */

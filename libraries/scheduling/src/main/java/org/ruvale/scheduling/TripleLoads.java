@@ -1,6 +1,7 @@
 package org.ruvale.scheduling;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 
@@ -10,6 +11,9 @@ import java.util.function.ToDoubleFunction;
  * it had a lease. Thread-safe.
  */
 public final class TripleLoads {
+  /** A slower triple would delay every lease with the rows that it forwards. */
+  private static final double MIN_OWNER_RELATIVE_RATE = 1 / 8.0;
+
   /** The weight of a measurement falls by a factor of e in this time. */
   private static final double WINDOW_SECONDS = 10;
 
@@ -40,6 +44,13 @@ public final class TripleLoads {
   /** {@code getOtherCost} returns a triple's unfinished work from other gateways. */
   public TripleLoads(ToDoubleFunction<String> getOtherCost) {
     this.getOtherCost = getOtherCost;
+  }
+
+  /** Returns those of {@code usable} that are fast enough to supply the leases' rows, or all. */
+  public List<String> selectRowOwners(List<String> usable) {
+    List<String> fastTriples =
+        usable.stream().filter(x -> getRelativeRate(x) >= MIN_OWNER_RELATIVE_RATE).toList();
+    return fastTriples.isEmpty() ? usable : fastTriples;
   }
 
   /** Returns the triple's rate, as a part of the mean rate. */

@@ -1,20 +1,26 @@
 package org.ruvale.sharing;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.hash.Hashing;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.ruvale.config.Committee;
 import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.wire.StandbyColumn;
 import org.ruvale.wire.StandbyState;
 
 /**
  * The planes of a chunk of standby shares. Each column has its presence plane, and then its value
- * or its code slots, least significant plane first. No size depends on a record.
+ * or its code slots, least significant plane first. No size depends on a record. The planes have
+ * one XOR share for each of the layout's operators, and operator i holds all but share i + 1.
  */
 public final class StandbyLayout {
-  private final List<StandbyColumn> columns;
+  private final StandbyState definition;
+  private final List<String> operators;
   private final Map<String, Placement> placements = new HashMap<>();
   private final int planeCount;
   private final String id;
@@ -31,8 +37,32 @@ public final class StandbyLayout {
     }
   }
 
+  /**
+   * Creates the layout of a register's {@code state}.
+   *
+   * @param admittedOperators all that the network has had, in the order of admission
+   */
+  public StandbyLayout(StandbyState state, List<String> admittedOperators) {
+    this(
+        state.getColumnsList(),
+        state.getOperatorsCount() == 0 ? listFounders(admittedOperators) : state.getOperatorsList(),
+        listFounders(admittedOperators));
+  }
+
+  /** Creates a layout that only describes the planes of {@code columns}, and has no operators. */
   public StandbyLayout(List<StandbyColumn> columns) {
-    this.columns = List.copyOf(columns);
+    this(columns, List.of(), List.of());
+  }
+
+  private StandbyLayout(
+      List<StandbyColumn> columns, List<String> operators, List<String> founders) {
+    this.operators = List.copyOf(operators);
+    definition =
+        StandbyState.newBuilder()
+            .addAllColumns(columns)
+            .addAllOperators(
+                operators.equals(founders) || columns.isEmpty() ? List.of() : operators)
+            .build();
     int nextPlane = 0;
     for (StandbyColumn column : columns) {
       Placement placement = new Placement(column, nextPlane);
@@ -40,8 +70,11 @@ public final class StandbyLayout {
       nextPlane = placement.getEndPlane();
     }
     planeCount = nextPlane;
-    byte[] definition = StandbyState.newBuilder().addAllColumns(columns).build().toByteArray();
-    id = Hashing.sha256().hashBytes(definition).toString().substring(0, 16);
+    id = Hashing.sha256().hashBytes(definition.toByteArray()).toString().substring(0, 16);
+  }
+
+  private static List<String> listFounders(List<String> admittedOperators) {
+    return admittedOperators.subList(0, Committee.SIZE);
   }
 
   /** Returns the {@code definition} of a column of the data dictionary. */
@@ -51,7 +84,52 @@ public final class StandbyLayout {
   }
 
   public List<StandbyColumn> getColumns() {
-    return columns;
+    return definition.getColumnsList();
+  }
+
+  /** Returns the state of a register that has this layout and no durable batch. */
+  public StandbyState getDefinition() {
+    return definition;
+  }
+
+  public List<String> getOperators() {
+    return operators;
+  }
+
+  public int getShareCount() {
+    return operators.size();
+  }
+
+  /** Returns the one share that {@code operator}, which is one of the layout's, must not have. */
+  public int getMissingShare(String operator) {
+    checkArgument(operators.contains(operator), "%s is not one of %s", operator, operators);
+    return (operators.indexOf(operator) + 1) % operators.size();
+  }
+
+  public boolean holdsShare(String operator, int shareIndex) {
+    return operators.contains(operator)
+        && shareIndex >= 0
+        && shareIndex < operators.size()
+        && shareIndex != getMissingShare(operator);
+  }
+
+  /** Returns the share of a chunk that is stored as planes. The others are seeds. */
+  public int getExplicitShare(int chunkIndex) {
+    return chunkIndex % operators.size();
+  }
+
+  /**
+   * Returns the shares whose XOR is share {@code index} of the 2-of-3 replicated sharing of {@code
+   * committee}, in which party p holds shares p and p - 1. All three parties have the share that an
+   * absent operator lacks, and it becomes a part of share 0.
+   */
+  public List<Integer> listShares(List<String> committee, int index) {
+    List<Integer> shares = new ArrayList<>();
+    shares.add(getMissingShare(committee.get(Math.floorMod(index - 1, committee.size()))));
+    operators.stream()
+        .filter(operator -> index == 0 && !committee.contains(operator))
+        .forEach(operator -> shares.add(getMissingShare(operator)));
+    return shares;
   }
 
   public Optional<Placement> findColumn(String name) {
@@ -62,7 +140,7 @@ public final class StandbyLayout {
     return planeCount;
   }
 
-  /** Returns a digest of the columns, in hexadecimal digits. */
+  /** Returns a digest of the columns and the operators, in hexadecimal digits. */
   public String getId() {
     return id;
   }

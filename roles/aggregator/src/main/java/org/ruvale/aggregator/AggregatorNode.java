@@ -10,20 +10,17 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.ruvale.admission.AdmittedPlans;
 import org.ruvale.aggregator.column.RowShareStore;
-import org.ruvale.aggregator.session.ContributionSource;
 import org.ruvale.aggregator.session.DebitVerifier;
-import org.ruvale.aggregator.session.LiveContributions;
 import org.ruvale.aggregator.session.OpenAttempts;
 import org.ruvale.aggregator.session.QueryLoader;
 import org.ruvale.aggregator.session.RowClient;
 import org.ruvale.aggregator.session.RowService;
 import org.ruvale.aggregator.session.RowSources;
 import org.ruvale.aggregator.session.SessionService;
-import org.ruvale.aggregator.standby.StandbyContributions;
+import org.ruvale.aggregator.standby.StandbyEvaluator;
 import org.ruvale.aggregator.standby.StandbyServices;
 import org.ruvale.aggregator.standby.StandbyStore;
 import org.ruvale.config.NetworkConfig;
-import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.LedgerJournal;
@@ -57,7 +54,7 @@ public final class AggregatorNode implements RoleServer {
   private final QueryLoader queryLoader;
   private final RowSources rowSources;
   private final NoiseKeyExchange noiseKeys;
-private final Worker worker;
+  private final Worker worker;
   private final WarmUp warmUp;
   private final ExecutorService computeThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("compute-", 0).daemon().factory());
@@ -102,8 +99,12 @@ private final Worker worker;
                 .map(context.channels()::getChannel)
                 .toList());
     var layouts = new LayoutCache(new LayoutReader(shufflers), batchSlotCount, computeThreads);
+    standby = new StandbyStore(context, control);
     rowShares =
-        new RowShareStore(context, AggregatorSettings.computeHeapBytes(settings.rowCachePercent()));
+        new RowShareStore(
+            context,
+            AggregatorSettings.computeHeapBytes(settings.rowCachePercent()),
+            standby::hasShares);
     follower = new EpochFollower(control, layouts, this::getHomeShard, this::connectToSites);
     layoutIndexService = new LayoutIndexService(layouts, this::getHomeShard, computeThreads);
     context
@@ -112,18 +113,12 @@ private final Worker worker;
     var sliceShares =
         new SliceShareCache(AggregatorSettings.computeHeapBytes(settings.sliceCachePercent()));
     evictor = new CacheEvictor(control, layouts, sliceShares);
-    standby = new StandbyStore(context, control);
     debits = LedgerJournal.create(context, control);
 
     noiseKeys = new NoiseKeyExchange(context, control);
-queryLoader = new QueryLoader(context, control, layouts);
+    queryLoader = new QueryLoader(context, control, layouts);
     rowSources =
-        new RowSources(
-            new ContributionSource(
-                new LiveContributions(rowShares),
-                new StandbyContributions(context, standby, computeThreads)),
-            rowShares,
-            new RowClient(context));
+        new RowSources(rowShares, new RowClient(context), standby, new StandbyEvaluator(standby));
     worker =
         new Worker(
             context.self(),
@@ -162,7 +157,7 @@ queryLoader = new QueryLoader(context, control, layouts);
     StandbyServices.registerServices(context, standby);
     standby.start();
     noiseKeys.start();
-follower.start();
+    follower.start();
     evictor.start();
   }
 
@@ -171,19 +166,27 @@ follower.start();
     // Gateways ask ten times a second, so the warm-up also starts during a network's first load.
     boolean loaded = follower.getLoadedEpoch() >= 0 && standby.hasCaughtUp();
     control.findState().ifPresent(warmUp::startIfNeeded);
-    return loaded && noiseKeys.hasKeys() && !context.getDiskProbe().isStalled() && warmUp.checkReadiness();
+    return loaded
+        && noiseKeys.hasKeys()
+        && !context.getDiskProbe().isStalled()
+        && warmUp.checkReadiness();
   }
 
   @Override
   public Map<String, Object> getStatusDetails() {
     return Map.of(
-        "has_noise_keys", noiseKeys.hasKeys(), "loaded_epoch", follower.getLoadedEpoch(), "standby_rows", standby.countStoredRows());
+        "has_noise_keys",
+        noiseKeys.hasKeys(),
+        "loaded_epoch",
+        follower.getLoadedEpoch(),
+        "standby_rows",
+        standby.countStoredRows());
   }
 
   private Shard getHomeShard() {
     NetworkConfig config = context.network();
     List<String> leaders = config.getOperators().listTripleKeys();
-int position =
+    int position =
         config.getNodes(Role.AGGREGATOR, context.self().organization()).indexOf(context.self());
     return new Shard(
         position < 0 || position >= leaders.size()
@@ -202,7 +205,7 @@ int position =
   @Override
   public void close() {
     noiseKeys.close();
-follower.close();
+    follower.close();
     evictor.close();
     standby.close();
     rowShares.close();

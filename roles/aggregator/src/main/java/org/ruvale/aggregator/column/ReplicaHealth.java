@@ -38,6 +38,10 @@ final class ReplicaHealth implements AutoCloseable {
     return getProbes(replica).isSuspected();
   }
 
+  boolean isOverdue(NodeDescriptor replica) {
+    return getProbes(replica).isOverdue();
+  }
+
   boolean hasFailed(NodeDescriptor replica) {
     return getProbes(replica).hasFailed();
   }

@@ -13,20 +13,27 @@ final class ReplicaProbes {
   private static final Duration MIN_FAILURE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration MAX_FAILURE_TIMEOUT = Duration.ofSeconds(4);
 
+  /** Above a probe's first timeout and a round trip between continents. */
+  private static final Duration MIN_OVERDUE_TIMEOUT = Duration.ofMillis(400);
+
   private final FailureDetector detector;
+  private final FailureDetector overdueDetector;
   private boolean suspected;
   private boolean disconnected;
 
   ReplicaProbes(Ticker ticker) {
     detector = new FailureDetector(MIN_FAILURE_TIMEOUT, MAX_FAILURE_TIMEOUT, ticker);
+    overdueDetector = new FailureDetector(MIN_OVERDUE_TIMEOUT, MAX_FAILURE_TIMEOUT, ticker);
   }
 
   synchronized void startProbing() {
     detector.restartTimeout();
+    overdueDetector.restartTimeout();
   }
 
   synchronized void recordAnswer() {
     detector.recordHeartbeat();
+    overdueDetector.recordHeartbeat();
     suspected = false;
     disconnected = false;
   }
@@ -38,6 +45,11 @@ final class ReplicaProbes {
 
   synchronized boolean isSuspected() {
     return suspected;
+  }
+
+  /** Like {@link #hasFailed}, with a shorter timeout for a replica that is usually punctual. */
+  synchronized boolean isOverdue() {
+    return disconnected || (suspected && overdueDetector.hasTimedOut(1));
   }
 
   synchronized boolean hasFailed() {

@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.ruvale.aggregator.column.ShareCall.ColumnRange;
 import org.ruvale.engine.column.Column;
 import org.ruvale.engine.column.ColumnAdmission;
@@ -31,9 +32,10 @@ public final class RowShareStore implements AutoCloseable {
   private final ColumnAdmission admission = new ColumnAdmission();
   private final Counter fetchedBytes;
 
-  public RowShareStore(NodeContext context, long maxCacheBytes) {
+  public RowShareStore(
+      NodeContext context, long maxCacheBytes, Predicate<String> hasStandbyShares) {
     this.context = context;
-    client = new SiteClient(context);
+    client = new SiteClient(context, hasStandbyShares);
     fetchedBytes = context.metrics().counter("ruvale.aggregator.fetched.bytes");
     cache =
         CacheBuilder.newBuilder()
@@ -66,9 +68,9 @@ public final class RowShareStore implements AutoCloseable {
     return fetches.stream().map(SiteFetch::start).toList();
   }
 
-  /** Throws a {@code SessionFailure} if no replica of {@code site} answers probes. */
-  public void checkReachable(String site) {
-    client.checkReachable(site);
+  /** Returns whether no replica of {@code site} answers this worker's probes. */
+  public boolean isOffline(String site) {
+    return client.isOffline(site);
   }
 
   /** Drops a column's cached shares at every site, for all committees. */
@@ -160,10 +162,11 @@ public final class RowShareStore implements AutoCloseable {
     }
 
     private Key createKey(Column column) {
- return new Key(request.query().getCommittee().getOperatorsList(), column.digest(), watermark.getSite());
-}
+      return new Key(
+          request.query().getCommittee().getOperatorsList(), column.digest(), watermark.getSite());
+    }
 
-private SiteContribution createContribution() {
+    private SiteContribution createContribution() {
       int sitePosition = context.network().getSitePosition(watermark.getSite());
       return new SiteContribution(sitePosition, List.copyOf(chunksByColumn));
     }

@@ -13,11 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import org.ruvale.aggregator.column.ShareCall.ColumnRange;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.node.NodeContext;
 import org.ruvale.transport.SessionFailure;
+import org.ruvale.wire.AggregatorFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
 import org.ruvale.wire.ControlWatermark;
 
@@ -37,16 +39,24 @@ final class SiteClient implements AutoCloseable {
   private final NodeContext context;
   private final ReplicaHealth health;
   private final Counter hedgeCount;
+  private final Predicate<String> hasStandbyShares;
 
-  SiteClient(NodeContext context) {
+  SiteClient(NodeContext context, Predicate<String> hasStandbyShares) {
+    this.hasStandbyShares = hasStandbyShares;
     this.context = context;
     health = new ReplicaHealth(context);
     hedgeCount = context.metrics().counter("ruvale.aggregator.hedged.requests");
   }
 
+  /** A site with standby shares has a shorter timeout, as a false alarm then refuses nothing. */
+  boolean isOffline(String site) {
+    return listReplicas(site).stream()
+        .allMatch(hasStandbyShares.test(site) ? health::isOverdue : health::hasFailed);
+  }
+
   /** Fails without a request if no replica of {@code site} answers probes. */
   void checkReachable(String site) {
-    if (context.network().getNodes(Role.SITE, site).stream().allMatch(health::hasFailed)) {
+    if (isOffline(site)) {
       throw createUnavailable(site, "no replica answers");
     }
   }
@@ -63,6 +73,7 @@ final class SiteClient implements AutoCloseable {
     try {
       while (true) {
         request.checkActive().run();
+        boolean isIdle = !calls.isEmpty();
         boolean hedge = true;
         boolean allTimedOut = true;
         for (var entry : Map.copyOf(calls).entrySet()) {
@@ -75,6 +86,7 @@ final class SiteClient implements AutoCloseable {
             }
             case RUNNING -> {
               Duration idleTime = call.getIdleTime();
+              isIdle &= idleTime.compareTo(PROBE_DELAY) > 0;
               if (idleTime.compareTo(PROBE_DELAY) > 0) {
                 health.startProbe(replica);
               }
@@ -91,6 +103,10 @@ final class SiteClient implements AutoCloseable {
               health.startProbe(replica);
             }
           }
+        }
+        if (isIdle && hasStandbyShares.test(site)) {
+          listReplicas(site).forEach(health::startProbe);
+          checkReachable(site);
         }
         if (hedge && !untriedReplicas.isEmpty()) {
           hedgeCount.increment(calls.isEmpty() ? 0 : 1);
@@ -114,8 +130,12 @@ final class SiteClient implements AutoCloseable {
     health.close();
   }
 
+  private List<NodeDescriptor> listReplicas(String site) {
+    return context.network().getNodes(Role.SITE, site);
+  }
+
   private Queue<NodeDescriptor> orderReplicas(String site, int replicaChoice) {
-    List<NodeDescriptor> replicas = new ArrayList<>(context.network().getNodes(Role.SITE, site));
+    List<NodeDescriptor> replicas = new ArrayList<>(listReplicas(site));
     Collections.rotate(replicas, replicaChoice);
     List<NodeDescriptor> suspected = replicas.stream().filter(health::isSuspected).toList();
     replicas.sort(Comparator.comparing(suspected::contains));
@@ -132,8 +152,13 @@ final class SiteClient implements AutoCloseable {
     return replica.name() + " failed with " + status.getCode() + ": " + status.getDescription();
   }
 
-  private static SessionFailure createUnavailable(String site, String reason) {
-    return SessionFailure.forSite(
-        Kind.SITE_UNAVAILABLE, site, "Site " + site + " is unavailable: " + reason);
+  private SessionFailure createUnavailable(String site, String reason) {
+    return new SessionFailure(
+        AggregatorFailure.newBuilder()
+            .setKind(Kind.SITE_UNAVAILABLE)
+            .setSite(site)
+            .setMessage("Site " + site + " is unavailable: " + reason)
+            .setHasStandbyShares(hasStandbyShares.test(site))
+            .build());
   }
 }

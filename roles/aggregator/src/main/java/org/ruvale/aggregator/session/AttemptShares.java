@@ -1,9 +1,11 @@
 package org.ruvale.aggregator.session;
 
+import io.grpc.Context;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.ruvale.aggregator.standby.HomeOutputs;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.engine.InputPlan;
 import org.ruvale.engine.LeasedChunks;
@@ -37,32 +39,38 @@ record AttemptShares(
   private static final long MAX_PREFETCHED_BYTES = Runtime.getRuntime().maxMemory() / 50;
 
   static AttemptShares create(
-      RowSources sources, CompletableFuture<LoadedQuery> query, GatewayCall call) {
+      RowSources sources,
+      CompletableFuture<LoadedQuery> query,
+      HomeOutputs standbyOutputs,
+      GatewayCall call) {
     Runnable checkOpen =
         () -> {
           if (call.getEnd().isDone()) {
             throw QueryAttempt.createCancellation();
           }
         };
+    Context.CancellableContext calls = Context.ROOT.withCancellation();
+    var _ = call.getEnd().thenRun(() -> calls.cancel(null));
     return new AttemptShares(
         sources,
         query,
-        query.thenApply(loaded -> new SessionFetches(sources.store(), loaded, checkOpen)),
+        query.thenApply(loaded ->
+            new SessionFetches(
+                sources.store(),
+                new StandbyClient(sources.client().context(), loaded, standbyOutputs, calls),
+                loaded,
+                checkOpen)),
         new ConcurrentHashMap<>());
   }
 
   @Override
   public void prefetchColumns(
       Session session, LoadedQuery query, List<Column> columns, List<NodeDescriptor> rowOwners) {
-    // A site with standby shares may not be asked at all.
     List<ControlWatermark> sites =
         sources
             .client()
             .groupSites(query.epoch(), query.watermarks(), rowOwners)
-            .getOrDefault(session.worker().self(), List.of())
-            .stream()
-            .filter(site -> !sources.contributions().standby().hasShares(site))
-            .toList();
+            .getOrDefault(session.worker().self(), List.of());
     long bitCount =
         sites.stream().mapToLong(ControlWatermark::getRowCount).sum()
             * ColumnGroup.countPlanes(columns);
@@ -78,8 +86,10 @@ record AttemptShares(
     TripleChannel channel = session.channel();
     RowExchange exchange =
         new RowExchange(session, sources.client(), channel.awaitResult(fetches), leased, rowOwners);
-    FetchedShares fetched =
-        sources.contributions().collectContributions(leased, plan, exchange, channel);
+    FetchedShares fetched = exchange.collectRows(plan);
+    if (!plan.missingSlicesByColumn().isEmpty()) {
+      new ShareVerifier(sources.store()).verifyShares(fetched, channel);
+    }
     return () -> new PermutedShares(fetched);
   }
 

@@ -172,8 +172,7 @@ public record RowClient(NodeContext context) {
     var _ = stub.putSliceRows(request.build());
   }
 
-  private static AggregatorRowResponse checkResponse(
-      AggregatorRowResponse response, NodeDescriptor owner) {
+  static AggregatorRowResponse checkResponse(AggregatorRowResponse response, NodeDescriptor owner) {
     if (response.hasFailure()) {
       throw new SessionFailure(
           response.getFailure().toBuilder().setReportingWorker(owner.name()).build());

@@ -1,15 +1,15 @@
 package org.ruvale.aggregator.session;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.config.NodeDescriptor;
+import org.ruvale.engine.InputPlan;
 import org.ruvale.engine.LeasedChunks;
 import org.ruvale.engine.Session;
 import org.ruvale.engine.TaskFutures;
+import org.ruvale.engine.TripleChannel;
 import org.ruvale.engine.column.Column;
 import org.ruvale.wire.ControlWatermark;
 
@@ -23,25 +23,29 @@ record RowExchange(
     SessionFetches fetches,
     LeasedChunks leased,
     List<NodeDescriptor> owners) {
-  record Requests(
-      Map<ControlWatermark, CompletableFuture<SiteContribution>> ownSites,
-      CompletableFuture<List<ForwardedSite>> forwardedSites) {}
-
-  /** Starts to get {@code columns}, which are those of {@code groups}, from {@code sites}. */
-  Requests requestRows(
-      List<ControlWatermark> sites, List<Column> columns, List<ColumnGroup> groups) {
-
-    Map<ControlWatermark, CompletableFuture<SiteContribution>> ownSites = new HashMap<>();
+  /**
+   * Waits for this operator's shares of the columns that {@code plan} lacks, or throws a {@code
+   * SessionFailure}.
+   */
+  FetchedShares collectRows(InputPlan plan) {
+    TripleChannel channel = session.channel();
+    List<Column> columns =
+        plan.missingSlicesByColumn().keySet().stream()
+            .map(leased.columns()::get)
+            .filter(column -> column.absentParty() != channel.getPartyIndex())
+            .toList();
+    List<ColumnGroup> groups = ColumnGroup.groupColumns(leased, plan, channel.getPartyIndex());
+    List<ControlWatermark> sites = columns.isEmpty() ? List.of() : leased.watermarks();
+    List<CompletableFuture<SiteContribution>> ownSites = new ArrayList<>();
     List<CompletableFuture<List<ForwardedSite>>> forwarded = new ArrayList<>();
     client
-        .groupSites(leased.query().epoch(), sites, columns.isEmpty() ? List.of() : owners)
+        .groupSites(leased.query().epoch(), sites, owners)
         .forEach((owner, ownedSites) -> {
           if (owner.name().equals(session.worker().name())) {
             fetches
                 .fetchColumns(ownedSites, columns)
                 .forEach((site, chunks) ->
-                    ownSites.put(
-                        site,
+                    ownSites.add(
                         chunks.thenApply(
                             x -> new SiteContribution(client.getSitePosition(site), x))));
           } else {
@@ -49,9 +53,12 @@ record RowExchange(
                 client.requestRows(owner, leased.query(), ownedSites, groups, session.links()));
           }
         });
-    return new Requests(
-        ownSites,
-        TaskFutures.collectResults(forwarded)
-            .thenApply(x -> x.stream().flatMap(List::stream).toList()));
+    var contributions = TaskFutures.collectResults(ownSites);
+    var forwardedSites = TaskFutures.collectResults(forwarded);
+    return new FetchedShares(
+        columns,
+        groups,
+        channel.awaitResult(contributions),
+        channel.awaitResult(forwardedSites).stream().flatMap(List::stream).toList());
   }
 }

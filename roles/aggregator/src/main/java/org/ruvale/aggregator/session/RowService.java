@@ -38,6 +38,7 @@ import org.ruvale.wire.AggregatorRowResponse;
 import org.ruvale.wire.AggregatorRowServiceGrpc;
 import org.ruvale.wire.AggregatorSliceRowsKey;
 import org.ruvale.wire.AggregatorStagedHeader;
+import org.ruvale.wire.AggregatorStandbyRequest;
 import org.ruvale.wire.AggregatorUnknownRows;
 import org.ruvale.wire.ControlWatermark;
 
@@ -74,18 +75,39 @@ public final class RowService extends AggregatorRowServiceGrpc.AggregatorRowServ
   public static AccessPolicy createAccessPolicy(Principal self) {
     return new AccessPolicy()
         .allowPeers(AggregatorRowServiceGrpc.getReadRowsMethod(), self)
+        .allowPeers(AggregatorRowServiceGrpc.getReadStandbyColumnsMethod(), self)
         .allowPeers(AggregatorRowServiceGrpc.getPutSliceRowsMethod(), self);
   }
 
   @Override
   public void readRows(
       AggregatorRowRequest request, StreamObserver<AggregatorRowResponse> observer) {
+    sendResponses(observer, sink -> sendRows(request, sink));
+  }
+
+  @Override
+  public void readStandbyColumns(
+      AggregatorStandbyRequest request, StreamObserver<AggregatorRowResponse> observer) {
+    sendResponses(
+        observer,
+        sink ->
+            awaitAttempt(request.getAttemptId(), request.getQueryDigest())
+                .fetches()
+                .join()
+                .getStandby()
+                .sendColumns(request, sink));
+  }
+
+  /** Sends a failure of {@code producer} as the last response. */
+  private void sendResponses(
+      StreamObserver<AggregatorRowResponse> observer,
+      Consumer<Consumer<AggregatorRowResponse>> producer) {
     ResponseStreams.sendResponses(
         observer,
         worker.computeThreads(),
         sink -> {
           try {
-            sendRows(request, sink);
+            producer.accept(sink);
           } catch (StatusRuntimeException e) {
             throw e;
           } catch (RuntimeException | Error e) {
@@ -116,12 +138,17 @@ public final class RowService extends AggregatorRowServiceGrpc.AggregatorRowServ
         });
   }
 
-  private void sendRows(AggregatorRowRequest request, Consumer<AggregatorRowResponse> sink) {
-    AttemptShares attempt = attempts.awaitAttempt(request.getAttemptId());
-    LoadedQuery query = attempt.query().join();
-    if (!request.getQueryDigest().equals(query.digest())) {
+  private AttemptShares awaitAttempt(long attemptId, ByteString queryDigest) {
+    AttemptShares attempt = attempts.awaitAttempt(attemptId);
+    if (!queryDigest.equals(attempt.query().join().digest())) {
       throw new SessionFailure(Kind.TRANSIENT, "Two triples derive different plans or epochs");
     }
+    return attempt;
+  }
+
+  private void sendRows(AggregatorRowRequest request, Consumer<AggregatorRowResponse> sink) {
+    AttemptShares attempt = awaitAttempt(request.getAttemptId(), request.getQueryDigest());
+    LoadedQuery query = attempt.query().join();
     List<ControlWatermark> sites =
         request.getSitesList().stream()
             .map(site -> NetworkState.getWatermark(query.epoch(), site))

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.ruvale.aggregator.column.ChunkShare;
 import org.ruvale.aggregator.column.RowShareStore;
 import org.ruvale.aggregator.column.ShareRequest;
+import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.engine.LoadedQuery;
 import org.ruvale.engine.TaskFutures;
 import org.ruvale.engine.column.Column;
@@ -26,15 +27,22 @@ final class SessionFetches {
   private record Key(String site, HashCode column) {}
 
   private final RowShareStore store;
+  private final StandbyClient standby;
   private final LoadedQuery query;
   private final Runnable checkActive;
   private final Map<Key, CompletableFuture<List<ChunkShare>>> fetches = new HashMap<>();
   private final Set<Key> verifiedKeys = ConcurrentHashMap.newKeySet();
 
-  SessionFetches(RowShareStore store, LoadedQuery query, Runnable checkActive) {
+  SessionFetches(
+      RowShareStore store, StandbyClient standby, LoadedQuery query, Runnable checkActive) {
     this.store = store;
+    this.standby = standby;
     this.query = query;
     this.checkActive = checkActive;
+  }
+
+  StandbyClient getStandby() {
+    return standby;
   }
 
   /** Returns for each site the future chunks of each column. */
@@ -75,14 +83,23 @@ final class SessionFetches {
   }
 
   private void startFetches(List<ControlWatermark> sites, List<Column> columns) {
-    var contributions =
-        store.requestContributions(new ShareRequest(query.request(), sites, columns, checkActive));
-    for (int site = 0; site < sites.size(); site++) {
+    List<ControlWatermark> liveSites =
+        sites.stream().filter(x -> !standby.replacesSite(x)).toList();
+    var liveContributions =
+        store
+            .requestContributions(
+                new ShareRequest(query.request(), liveSites, columns, checkActive))
+            .iterator();
+    for (ControlWatermark site : sites) {
+      CompletableFuture<SiteContribution> contribution =
+          standby.replacesSite(site)
+              ? standby.requestContribution(site, columns)
+              : liveContributions.next();
       for (int column = 0; column < columns.size(); column++) {
         int columnIndex = column;
         fetches.put(
-            createKey(sites.get(site), columns.get(column)),
-            contributions.get(site).thenApply(all -> all.chunksByColumn().get(columnIndex)));
+            createKey(site, columns.get(column)),
+            contribution.thenApply(all -> all.chunksByColumn().get(columnIndex)));
       }
     }
   }

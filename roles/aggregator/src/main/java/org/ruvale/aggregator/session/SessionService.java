@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.node.CommitteeTerms;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -15,6 +14,7 @@ import org.ruvale.engine.LoadedQuery;
 import org.ruvale.engine.QueryAttempt;
 import org.ruvale.engine.Worker;
 import org.ruvale.engine.column.SliceShareCache;
+import org.ruvale.node.CommitteeTerms;
 import org.ruvale.node.NodeContext;
 import org.ruvale.rpc.AccessPolicy;
 import org.ruvale.wire.AggregatorCommand;
@@ -41,7 +41,7 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
   private final BooleanSupplier isReady;
   private final OpenAttempts attempts;
   private final CommitteeTerms committees = new CommitteeTerms();
-private final LoadReporter loadReporter = new LoadReporter(this::getLoad);
+  private final LoadReporter loadReporter = new LoadReporter(this::getLoad);
 
   public SessionService(
       NodeContext context,
@@ -117,7 +117,12 @@ private final LoadReporter loadReporter = new LoadReporter(this::getLoad);
         CompletableFuture.supplyAsync(
             () -> queryLoader.loadQuery(request), Thread::startVirtualThread);
     committees.recordCommittee(request.getCommittee());
-AttemptShares shares = AttemptShares.create(rowSources, query, call);
+    AttemptShares shares =
+        AttemptShares.create(
+            rowSources,
+            query,
+            rowSources.standby().startSession(worker, request, query, call),
+            call);
     attempts.addAttempt(request.getAttemptId(), shares, call);
     return new QueryAttempt(worker, request, query, shares, call);
   }
@@ -129,7 +134,9 @@ AttemptShares shares = AttemptShares.create(rowSources, query, call);
         .setSlotCount(
             SLOT_COUNT_STEP
                 * Math.ceilDiv(queryLoader.layouts().countLatestSlots(), SLOT_COUNT_STEP))
-        .setCold(isCold()).setCommittee(committees.getLatest())
+        .setCold(isCold())
+        .addAllStandbySites(rowSources.listStandbySites())
+        .setCommittee(committees.getLatest())
         .build();
   }
 

@@ -9,10 +9,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.ruvale.aggregator.TaskHomes;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.node.NodeContext;
@@ -27,8 +29,8 @@ import org.ruvale.wire.StandbyChunkServiceGrpc;
 import org.ruvale.wire.StandbyShare;
 
 /**
- * Obtains this operator's two shares of a chunk: from the site, from another worker of the
- * operator, or one from each other operator. So the shares survive even an operator's last disk.
+ * Obtains this operator's shares of a chunk: from another worker of the operator, from the site, or
+ * from two other operators. So the shares survive even an operator's last disk.
  */
 record ChunkFetcher(NodeContext context, String site, StandbyLayout layout) {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
@@ -41,11 +43,11 @@ record ChunkFetcher(NodeContext context, String site, StandbyLayout layout) {
     List<String> errors = new ArrayList<>();
     for (NodeDescriptor source : listSources(version, failedSources)) {
       try {
-        StandbyChunk chunk = readChunk(source, version);
+        StandbyChunk chunk = readChunk(source, createRequest(version));
         failedSources.remove(source);
         var shares = sharesByChunkId.computeIfAbsent(chunk.getChunkId(), _ -> new TreeMap<>());
         chunk.getSharesList().forEach(share -> shares.put(share.getShareIndex(), share));
-        if (shares.size() == StandbyChunks.SHARE_COUNT - 1) {
+        if (shares.size() == layout.getShareCount() - 1) {
           return chunk.toBuilder().clearShares().addAllShares(shares.values()).build();
         }
       } catch (StatusRuntimeException e) {
@@ -59,22 +61,53 @@ record ChunkFetcher(NodeContext context, String site, StandbyLayout layout) {
         "No node sent chunk %d of %s: %s".formatted(version.chunkIndex(), site, errors));
   }
 
-  private List<NodeDescriptor> listSources(
-      ChunkVersion version, Set<NodeDescriptor> failedSources) {
-    List<NodeDescriptor> sources = new ArrayList<>(context.network().getNodes(Role.SITE, site));
-    // All workers ask the same replica, which thus computes the sharing once.
-    Collections.rotate(sources, version.chunkIndex());
-    context.network().getNodes(Role.AGGREGATOR).stream()
-        .filter(worker -> !worker.equals(context.self()))
-        .sorted(
-            Comparator.comparing(
-                worker -> !worker.organization().equals(context.self().organization())))
-        .forEach(sources::add);
-    sources.sort(Comparator.comparing(Set.copyOf(failedSources)::contains));
-    return sources;
+  /** Returns this operator's workers that store a chunk, the first home first. */
+  List<NodeDescriptor> listOwnHomes(int chunkIndex) {
+    return listHomes(context.self().organization(), chunkIndex);
   }
 
-  private StandbyChunk readChunk(NodeDescriptor source, ChunkVersion version) {
+  /** Returns whether {@code worker} answers that it has stored {@code version}. */
+  boolean hasChunk(NodeDescriptor worker, ChunkVersion version) {
+    try {
+      var _ = readChunk(worker, createRequest(version).toBuilder().setIdOnly(true).build());
+      return true;
+    } catch (StatusRuntimeException e) {
+      return false;
+    }
+  }
+
+  private List<NodeDescriptor> listHomes(String operator, int chunkIndex) {
+    return TaskHomes.listHomes(context.network(), operator, SiteChunk.getTask(site, chunkIndex));
+  }
+
+  /** The workers that are no homes come last; they may have been homes until recently. */
+  private List<NodeDescriptor> listSources(
+      ChunkVersion version, Set<NodeDescriptor> failedSources) {
+    List<NodeDescriptor> replicas = new ArrayList<>(context.network().getNodes(Role.SITE, site));
+    // All operators ask the same replica, which thus computes the sharing once.
+    Collections.rotate(replicas, version.chunkIndex());
+    Set<NodeDescriptor> sources = new LinkedHashSet<>(listOwnHomes(version.chunkIndex()));
+    sources.addAll(replicas);
+    layout.getOperators().forEach(x -> sources.addAll(listHomes(x, version.chunkIndex())));
+    layout
+        .getOperators()
+        .forEach(x -> sources.addAll(context.network().getNodes(Role.AGGREGATOR, x)));
+    sources.remove(context.self());
+    return sources.stream()
+        .sorted(Comparator.comparing(Set.copyOf(failedSources)::contains))
+        .toList();
+  }
+
+  private StandbyChunkRequest createRequest(ChunkVersion version) {
+    return StandbyChunkRequest.newBuilder()
+        .setSite(site)
+        .setLayoutId(layout.getId())
+        .setChunkIndex(version.chunkIndex())
+        .setRowCount(version.rowCount())
+        .build();
+  }
+
+  private StandbyChunk readChunk(NodeDescriptor source, StandbyChunkRequest request) {
     var channel = context.channels().getChannel(source);
     // A paused node would otherwise take the whole READ_TIMEOUT.
     NodeServiceGrpc.newBlockingStub(channel)
@@ -83,27 +116,19 @@ record ChunkFetcher(NodeContext context, String site, StandbyLayout layout) {
     StandbyChunk chunk =
         StandbyChunkServiceGrpc.newBlockingStub(channel)
             .withDeadlineAfter(READ_TIMEOUT)
-            .readChunk(
-                StandbyChunkRequest.newBuilder()
-                    .setSite(site)
-                    .setLayoutId(layout.getId())
-                    .setChunkIndex(version.chunkIndex())
-                    .setRowCount(version.rowCount())
-                    .build());
-    if (!chunk.getSharesList().stream().allMatch(share -> isValid(share, version))) {
+            .readChunk(request);
+    if (!chunk.getSharesList().stream().allMatch(share -> isValid(share, request))) {
       throw Status.DATA_LOSS.asRuntimeException();
     }
     return chunk;
   }
 
-  private boolean isValid(StandbyShare share, ChunkVersion version) {
-    int operatorIndex =
-        context.network().aggregatorOperators().indexOf(context.self().organization());
-    boolean isExplicit = share.getShareIndex() == version.chunkIndex() % StandbyChunks.SHARE_COUNT;
-    return StandbyChunks.holdsShare(operatorIndex, share.getShareIndex())
+  private boolean isValid(StandbyShare share, StandbyChunkRequest request) {
+    boolean isExplicit = share.getShareIndex() == layout.getExplicitShare(request.getChunkIndex());
+    return layout.holdsShare(context.self().organization(), share.getShareIndex())
         && (isExplicit
             ? share.getPlanes().size()
-                == layout.getPlaneCount() * StandbyChunks.getPlaneBytes(version.rowCount())
+                == layout.getPlaneCount() * StandbyChunks.getPlaneBytes(request.getRowCount())
             : share.getSeed().size() == MaskStreams.SEED_BYTES);
   }
 }

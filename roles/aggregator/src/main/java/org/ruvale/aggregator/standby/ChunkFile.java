@@ -9,10 +9,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.zip.CRC32C;
 import org.ruvale.sharing.ColumnSharing;
 import org.ruvale.sharing.MaskStreams;
 import org.ruvale.sharing.StandbyChunks;
+import org.ruvale.sharing.StandbyLayout;
 import org.ruvale.storage.FileFormat;
 import org.ruvale.storage.FileOutput;
 import org.ruvale.storage.FileStore;
@@ -22,7 +25,7 @@ import org.ruvale.wire.StandbyFileHeader;
 import org.ruvale.wire.StandbyShare;
 
 /**
- * This operator's two shares of a chunk, on disk. A query reads only the planes that it needs, and
+ * This operator's shares of a chunk, on disk. A query reads only the planes that it needs, and
  * verifies each one's checksum, as a damaged share would silently change the result.
  */
 final class ChunkFile {
@@ -92,9 +95,9 @@ final class ChunkFile {
     return damaged;
   }
 
-  /** Returns the shares that the operator {@code operatorIndex} holds too. */
-  StandbyChunk readCommonShares(int operatorIndex) throws IOException {
-    var chunk = StandbyChunks.selectShares(header.getChunk(), operatorIndex).toBuilder();
+  /** Returns the shares that {@code operator} holds too. */
+  StandbyChunk readCommonShares(StandbyLayout layout, String operator) throws IOException {
+    var chunk = StandbyChunks.selectShares(header.getChunk(), layout, operator).toBuilder();
     for (StandbyShare.Builder share : chunk.getSharesBuilderList()) {
       if (!share.hasSeed()) {
         byte[] planes = new byte[header.getPlaneChecksumsCount() * planeBytes];
@@ -110,8 +113,33 @@ final class ChunkFile {
     return chunk.build();
   }
 
-  /** Writes the first {@code wordCount} words of one share of {@code planes[i]} to targets[i]. */
-  void expandShare(int shareIndex, int[] planes, int wordCount, long[][] targets)
+  /**
+   * Writes the first {@code wordCount} words of the XOR of some shares of {@code planes[i]} to
+   * {@code targets[i]}.
+   */
+  void expandShares(List<Integer> shareIndexes, int[] planes, int wordCount, long[][] targets)
+      throws IOException {
+    readShare(
+        shareIndexes.getFirst(),
+        planes,
+        (bytes, i) -> ColumnSharing.readWords(bytes, targets[i], wordCount));
+    long[] words = new long[wordCount];
+    for (int shareIndex : shareIndexes.subList(1, shareIndexes.size())) {
+      readShare(
+          shareIndex,
+          planes,
+          (bytes, i) -> {
+            ColumnSharing.readWords(bytes, words, wordCount);
+            long[] target = targets[i];
+            for (int word = 0; word < wordCount; word++) {
+              target[word] ^= words[word];
+            }
+          });
+    }
+  }
+
+  /** Passes one share of each {@code planes[i]} to {@code consumer}, with i. */
+  private void readShare(int shareIndex, int[] planes, ObjIntConsumer<ByteBuffer> consumer)
       throws IOException {
     StandbyShare share =
         header.getChunk().getSharesList().stream()
@@ -123,13 +151,13 @@ final class ChunkFile {
       MaskStreams streams = new MaskStreams(share.getSeed().toByteArray());
       for (int i = 0; i < planes.length; i++) {
         streams.readStream(planes[i], bytes);
-        ColumnSharing.readWords(ByteBuffer.wrap(bytes), targets[i], wordCount);
+        consumer.accept(ByteBuffer.wrap(bytes), i);
       }
     } else {
       try (FileChannel channel = openChannel()) {
         for (int i = 0; i < planes.length; i++) {
           readPlane(channel, planes[i], ByteBuffer.wrap(bytes));
-          ColumnSharing.readWords(ByteBuffer.wrap(bytes), targets[i], wordCount);
+          consumer.accept(ByteBuffer.wrap(bytes), i);
         }
       }
     }

@@ -2,11 +2,10 @@ package org.ruvale.aggregator.standby;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import java.util.Comparator;
-import java.util.List;
+import com.google.protobuf.ByteString;
+import java.util.Optional;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.query.expression.Input;
-import org.ruvale.sharing.ColumnSharing;
 
 /**
  * The replicated results of {@code has_code} calls, which are most of the gates of a record
@@ -15,34 +14,30 @@ import org.ruvale.sharing.ColumnSharing;
  */
 final class CodeMatchCache {
   private static final int HEAP_PERCENT = 5;
-  private static final Comparator<Entry> ORDER =
-      Comparator.comparingInt((Entry entry) -> entry.chunks().size())
-          .thenComparingLong(Entry::generation);
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-  /** The layout's id covers the data dictionary. */
-  record Key(String site, String layoutId, Input.HasCode call) {}
+  /** {@code chunkId} covers the layout, and so the data dictionary. */
+  record Key(SiteChunk chunk, ByteString chunkId, Input.HasCode call, int partyIndex) {}
 
-  /** One plane for each of the site's first full chunks. */
-  record Entry(long generation, List<SharedPlane> chunks) {
-    static final Entry EMPTY = new Entry(0, List.of());
-  }
+  record Entry(long generation, SharedPlane plane) {}
 
   private final Cache<Key, Entry> cache =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(Runtime.getRuntime().maxMemory() / 100 * HEAP_PERCENT)
-          .weigher((Key _, Entry entry) ->
-              entry.chunks().size() * 2 * (ColumnSharing.CHUNK_ROWS / Byte.SIZE))
+          .weigher((Key key, Entry _) ->
+              ENTRY_OVERHEAD_BYTES + 2 * key.chunk().getWordCount() * Long.BYTES)
           .build();
 
-  Entry getEntry(Key key) {
-    Entry entry = cache.getIfPresent(key);
-    return entry == null ? Entry.EMPTY : entry;
+  Optional<Entry> findEntry(Key key) {
+    return Optional.ofNullable(cache.getIfPresent(key));
   }
 
   /** Adds an entry. Of two concurrent sessions, the same one wins on every worker. */
   void addEntry(Key key, Entry entry) {
-    cache.asMap().merge(key, entry, (left, right) -> ORDER.compare(left, right) > 0 ? left : right);
+    cache
+        .asMap()
+        .merge(key, entry, (left, right) -> left.generation() > right.generation() ? left : right);
   }
 
   /** Removes an entry that the other workers of a triple lack. */
@@ -51,6 +46,6 @@ final class CodeMatchCache {
   }
 
   void invalidateSite(String site) {
-    cache.asMap().keySet().removeIf(key -> key.site().equals(site));
+    cache.asMap().keySet().removeIf(key -> key.chunk().site().equals(site));
   }
 }

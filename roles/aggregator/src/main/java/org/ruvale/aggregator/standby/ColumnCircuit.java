@@ -38,6 +38,8 @@ final class ColumnCircuit {
   record Outputs(List<SharedPlane> columnPlanes, List<SharedPlane> matches) {}
 
   private final StandbyLayout layout;
+  private final List<Integer> ownShares;
+  private final List<Integer> previousShares;
   private final Map<Integer, Bit> wiresByPlane = new LinkedHashMap<>();
   private final Map<Input, Bit> matchWires = new HashMap<>();
   private final int[] planes;
@@ -47,16 +49,20 @@ final class ColumnCircuit {
   /**
    * Compiles the circuit.
    *
+   * @param committee the operators in party order
    * @param calls all {@code has_code} calls of the columns
    * @param cachedCalls the ascending indexes of the calls whose results are inputs
    */
   ColumnCircuit(
+      List<String> committee,
       int partyIndex,
       StandbyLayout layout,
       List<Column> columns,
       List<Input.HasCode> calls,
       List<Integer> cachedCalls) {
     this.layout = layout;
+    ownShares = layout.listShares(committee, partyIndex);
+    previousShares = layout.listShares(committee, Peer.PREVIOUS.getIndex(partyIndex));
     List<Bit> inputs = new ArrayList<>();
     for (int index : cachedCalls) {
       inputs.add(Bit.input());
@@ -93,13 +99,13 @@ final class ColumnCircuit {
     try (PlanePool pool = PlanePool.acquire()) {
       List<SharedPlane> stored =
           Stream.generate(() -> pool.allocatePlane(wordCount)).limit(planes.length).toList();
-      file.expandShare(
-          party.getIndex(),
+      file.expandShares(
+          ownShares,
           planes,
           wordCount,
           stored.stream().map(SharedPlane::own).toArray(long[][]::new));
-      file.expandShare(
-          Peer.PREVIOUS.getIndex(party.getIndex()),
+      file.expandShares(
+          previousShares,
           planes,
           wordCount,
           stored.stream().map(SharedPlane::previous).toArray(long[][]::new));

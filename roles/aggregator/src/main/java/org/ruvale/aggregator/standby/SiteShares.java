@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.Stream;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.sharing.ColumnSharing;
 import org.ruvale.sharing.StandbyLayout;
@@ -23,7 +24,10 @@ import org.ruvale.storage.FileStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The chunk files of one site in one layout. Thread-safe. */
+/**
+ * The chunk files of one site in one layout: those whose home this worker is, and those that it has
+ * fetched to stand in for both homes. Thread-safe.
+ */
 final class SiteShares implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SiteShares.class);
   private static final int FETCH_THREAD_COUNT = 2;
@@ -31,11 +35,18 @@ final class SiteShares implements AutoCloseable {
   /** Running sessions may still read a version that a later one has superseded. */
   private static final Duration DELETION_DELAY = Duration.ofSeconds(10);
 
+  /** A chunk of other homes stays this long after a session has needed it. */
+  private static final Duration GUEST_IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+  private static final int HOME_COUNT = 2;
+
   private final FileStore store;
   private final ChunkFetcher fetcher;
   private final Map<ChunkVersion, ChunkFile> files = new ConcurrentHashMap<>();
   private final Map<ChunkVersion, CompletableFuture<Void>> fetches = new HashMap<>();
-  private final Map<ChunkVersion, Long> supersededAtNanos = new HashMap<>();
+  private final Map<ChunkVersion, Long> unusedAtNanos = new HashMap<>();
+  private final Map<Integer, Long> usedAtNanos = new ConcurrentHashMap<>();
+  private volatile long durableWatermark;
   private final Set<NodeDescriptor> failedSources = ConcurrentHashMap.newKeySet();
   private final ExecutorService fetchThreads =
       Executors.newFixedThreadPool(
@@ -74,48 +85,111 @@ final class SiteShares implements AutoCloseable {
     return Optional.ofNullable(files.get(version)).filter(file -> !file.isDamaged());
   }
 
-  /**
-   * Returns each list of chunks that holds the rows below {@code watermark}, the newest first. They
-   * differ in the last chunk, which may have later rows too.
-   */
-  List<List<ChunkFile>> listCoverings(long watermark) {
-    List<ChunkVersion> required = ChunkVersion.listVersions(watermark);
-    ChunkVersion last = required.getLast();
-    List<ChunkFile> fullChunks =
-        required.subList(0, last.chunkIndex()).stream()
-            .flatMap(version -> findFile(version).stream())
-            .toList();
-    if (fullChunks.size() < last.chunkIndex()) {
-      return List.of();
-    }
+  void setDurableWatermark(long watermark) {
+    durableWatermark = watermark;
+  }
+
+  /** Returns the stored versions that have the rows of {@code chunk}, the newest first. */
+  List<ChunkFile> listVersions(SiteChunk chunk) {
+    usedAtNanos.put(chunk.chunkIndex(), System.nanoTime());
     return files.keySet().stream()
-        .filter(version ->
-            version.chunkIndex() == last.chunkIndex() && version.rowCount() >= last.rowCount())
+        .filter(x -> x.chunkIndex() == chunk.chunkIndex() && x.rowCount() >= chunk.rowCount())
         .sorted(Comparator.comparingInt(ChunkVersion::rowCount).reversed())
         .flatMap(version -> findFile(version).stream())
-        .map(file -> Stream.concat(fullChunks.stream(), Stream.of(file)).toList())
         .toList();
   }
 
-  /** Returns the number of rows, from the first on, that are stored without a gap. */
+  /** Fetches the durable version of {@code chunk} if that has its rows, at any worker. */
+  CompletableFuture<Void> storeDurableVersion(SiteChunk chunk) {
+    int rowCount = ColumnSharing.getRowCount(chunk.chunkIndex(), durableWatermark);
+    return storeVersions(
+        rowCount < chunk.rowCount()
+            ? List.of()
+            : List.of(new ChunkVersion(chunk.chunkIndex(), rowCount)));
+  }
+
+  /** Returns the number of rows in the newest stored version of each chunk. */
   long countStoredRows() {
     Map<Integer, Integer> rowCounts = new HashMap<>();
     files.values().stream()
         .filter(file -> !file.isDamaged())
         .map(ChunkFile::getVersion)
         .forEach(version -> rowCounts.merge(version.chunkIndex(), version.rowCount(), Math::max));
-    int index = 0;
-    while (rowCounts.getOrDefault(index, 0) == ColumnSharing.CHUNK_ROWS) {
-      index++;
-    }
-    return (long) index * ColumnSharing.CHUNK_ROWS + rowCounts.getOrDefault(index, 0);
+    return rowCounts.values().stream().mapToLong(Integer::longValue).sum();
   }
 
-  /** Fetches the missing chunks of exactly {@code watermark}; completes once all are durable. */
-  synchronized CompletableFuture<Void> storeRows(long watermark) {
+  /** Returns the indexes of the chunks that are stored for exactly {@code watermark}. */
+  BitSet listStoredChunks(long watermark) {
+    BitSet indexes = new BitSet();
+    ChunkVersion.listVersions(watermark).stream()
+        .filter(version -> findFile(version).isPresent())
+        .forEach(version -> indexes.set(version.chunkIndex()));
+    return indexes;
+  }
+
+  /**
+   * Fetches this worker's missing chunks of exactly {@code watermark}, and completes once all are
+   * durable.
+   */
+  CompletableFuture<Void> storeRows(long watermark, boolean firstHomeOnly) {
+    return storeVersions(
+        ChunkVersion.listVersions(watermark).stream()
+            .filter(version -> findFile(version).isEmpty())
+            .filter(version -> isHome(version, firstHomeOnly ? 1 : HOME_COUNT))
+            .toList());
+  }
+
+  /**
+   * Deletes the versions older than those of {@code watermark}, whose chunks of this worker must be
+   * stored, and the chunks that have moved to other homes.
+   */
+  void deleteUnusedVersions(long watermark) throws IOException {
+    long now = System.nanoTime();
+    // A home that is down or incomplete is asked once in each pass.
+    Set<NodeDescriptor> incompleteHomes = new HashSet<>();
+    for (ChunkVersion version : List.copyOf(files.keySet())) {
+      var durable =
+          new ChunkVersion(
+              version.chunkIndex(), ColumnSharing.getRowCount(version.chunkIndex(), watermark));
+      if (version.rowCount() >= durable.rowCount() && isNeeded(version, now)) {
+        unusedAtNanos.remove(version);
+      } else if (now - unusedAtNanos.computeIfAbsent(version, _ -> now)
+          > DELETION_DELAY.toNanos()) {
+        unusedAtNanos.remove(version);
+        if (version.rowCount() < durable.rowCount() || isStoredAtHomes(version, incompleteHomes)) {
+          files.remove(version);
+          store.delete(getFileName(version));
+        }
+      }
+    }
+  }
+
+  private boolean isStoredAtHomes(ChunkVersion version, Set<NodeDescriptor> incompleteHomes) {
+    for (NodeDescriptor home : fetcher.listOwnHomes(version.chunkIndex())) {
+      if (incompleteHomes.contains(home) || !fetcher.hasChunk(home, version)) {
+        incompleteHomes.add(home);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isNeeded(ChunkVersion version, long nowNanos) {
+    Long usedAt = usedAtNanos.get(version.chunkIndex());
+    return isHome(version, HOME_COUNT)
+        || (usedAt != null && nowNanos - usedAt < GUEST_IDLE_TIMEOUT.toNanos());
+  }
+
+  private boolean isHome(ChunkVersion version, int homeCount) {
+    return fetcher.listOwnHomes(version.chunkIndex()).stream()
+        .limit(homeCount)
+        .anyMatch(fetcher.context().self()::equals);
+  }
+
+  private synchronized CompletableFuture<Void> storeVersions(List<ChunkVersion> versions) {
     fetches.values().removeIf(CompletableFuture::isDone);
     List<CompletableFuture<Void>> pending = new ArrayList<>();
-    for (ChunkVersion version : ChunkVersion.listVersions(watermark)) {
+    for (ChunkVersion version : versions) {
       if (findFile(version).isEmpty()) {
         pending.add(
             fetches.computeIfAbsent(
@@ -123,20 +197,6 @@ final class SiteShares implements AutoCloseable {
       }
     }
     return CompletableFuture.allOf(pending.toArray(CompletableFuture<?>[]::new));
-  }
-
-  /** Deletes the versions older than those of {@code durableWatermark}, which must be stored. */
-  synchronized void deleteSupersededVersions(long durableWatermark) throws IOException {
-    long now = System.nanoTime();
-    for (ChunkVersion version : List.copyOf(files.keySet())) {
-      if (version.rowCount() < ColumnSharing.getRowCount(version.chunkIndex(), durableWatermark)
-          && now - supersededAtNanos.computeIfAbsent(version, _ -> now)
-              > DELETION_DELAY.toNanos()) {
-        files.remove(version);
-        supersededAtNanos.remove(version);
-        store.delete(getFileName(version));
-      }
-    }
   }
 
   /** Returns once no fetch can add a file. */

@@ -1,13 +1,10 @@
 package org.ruvale.aggregator.standby;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.ruvale.aggregator.standby.CodeMatchCache.Entry;
 import org.ruvale.engine.column.Column;
 import org.ruvale.query.expression.ColumnEncoding;
@@ -15,134 +12,128 @@ import org.ruvale.query.expression.Input;
 import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.sharing.StandbyLayout;
-import org.ruvale.wire.ControlWatermark;
-import org.ruvale.wire.StandbySiteVote;
 import org.ruvale.wire.StandbyVote;
 
 /**
- * The standby shares and cached matches with which this worker can replace one site in a session.
- * From the three workers' votes, each derives the same {@link Agreement}.
+ * The versions of one chunk, and their cached matches, that this worker can use in a session. From
+ * the three workers' votes, each derives the same {@link AgreedChunk}.
  */
 final class StandbyOffer {
-  /**
-   * What all three workers hold.
-   *
-   * @param matches the cached result of each call, which may have no chunks
-   * @param generation marks the matches that the session computes
-   */
-  record Agreement(List<ChunkFile> chunks, List<Entry> matches, long generation) {}
+  private record Version(AgreedChunk chunk, List<Optional<Entry>> matches) {}
 
-  private final ControlWatermark watermark;
-  private final StandbyLayout layout;
-  private final List<Column> columns;
-  private final CodeMatchCache cache;
   private final List<Input.HasCode> calls;
-  private final List<Entry> matches;
-  private final Map<ByteString, List<ChunkFile>> coveringsByDigest = new LinkedHashMap<>();
+  private final CodeMatchCache cache;
+  private final int partyIndex;
+  private final List<Version> versions = new ArrayList<>();
 
+  /**
+   * Collects the stored versions of {@code chunk}.
+   *
+   * @param layouts the site's {@linkplain #isUsable usable} ones
+   * @param calls all {@code has_code} calls of the query
+   */
   StandbyOffer(
-      ControlWatermark watermark,
-      List<Column> columns,
-      DataDictionary dictionary,
-      SiteShares shares,
-      CodeMatchCache cache) {
-    this.watermark = watermark;
-    this.columns = columns;
+      SiteChunk chunk,
+      List<SiteShares> layouts,
+      List<Input.HasCode> calls,
+      CodeMatchCache cache,
+      int partyIndex) {
+    this.calls = calls;
     this.cache = cache;
-    layout = shares.getLayout();
-    List<Input> inputs =
-        columns.stream()
-            .flatMap(column -> column.expression().listInputs().stream())
-            .distinct()
-            .toList();
-    calls =
-        inputs.stream()
-            .filter(Input.HasCode.class::isInstance)
-            .map(Input.HasCode.class::cast)
-            .toList();
-    matches = calls.stream().map(call -> cache.getEntry(createKey(call))).toList();
-    if (columns.stream().allMatch(column -> areInputsStored(column.expression(), dictionary))) {
-      shares
-          .listCoverings(watermark.getRowCount())
-          .forEach(chunks -> coveringsByDigest.put(computeDigest(chunks), chunks));
-    }
-  }
-
-  StandbySiteVote createVote(boolean needed) {
-    return StandbySiteVote.newBuilder()
-        .setNeeded(needed)
-        .addAllVersionDigests(coveringsByDigest.keySet())
-        .addAllCachedGenerations(matches.stream().map(Entry::generation).toList())
-        .build();
-  }
-
-  /** Returns an agreement if any worker needs the shares and all have a version in common. */
-  Optional<Agreement> countVotes(List<StandbyVote> votes) {
-    List<StandbySiteVote> siteVotes =
-        votes.stream()
-            .map(vote ->
-                vote.getSitesOrDefault(watermark.getSite(), StandbySiteVote.getDefaultInstance()))
-            .toList();
-    if (siteVotes.stream().noneMatch(StandbySiteVote::getNeeded)) {
-      return Optional.empty();
-    }
-    long generation =
-        votes.stream()
-                .mapToLong(StandbyVote::getGeneration)
-                .reduce(0, (left, right) -> left ^ right)
-            | 1;
-    return coveringsByDigest.entrySet().stream()
-        .filter(covering ->
-            siteVotes.stream()
-                .allMatch(vote -> vote.getVersionDigestsList().contains(covering.getKey())))
-        .findFirst()
-        .map(covering ->
-            new Agreement(covering.getValue(), retainCommonMatches(siteVotes), generation));
-  }
-
-  void cacheMatch(int callIndex, Entry entry) {
-    cache.addEntry(createKey(calls.get(callIndex)), entry);
-  }
-
-  void clearCachedMatches() {
-    cache.invalidateSite(watermark.getSite());
-  }
-
-  long getWatermark() {
-    return watermark.getRowCount();
-  }
-
-  StandbyLayout getLayout() {
-    return layout;
-  }
-
-  List<Column> getColumns() {
-    return columns;
-  }
-
-  List<Input.HasCode> getCalls() {
-    return calls;
-  }
-
-  private List<Entry> retainCommonMatches(List<StandbySiteVote> votes) {
-    List<Entry> common = new ArrayList<>();
-    for (Entry entry : matches) {
-      int index = common.size();
-      if (votes.stream().allMatch(vote -> vote.getCachedGenerations(index) == entry.generation())) {
-        common.add(entry);
-      } else {
-        cache.removeEntry(createKey(calls.get(index)), entry);
-        common.add(Entry.EMPTY);
+    this.partyIndex = partyIndex;
+    for (SiteShares shares : layouts) {
+      for (ChunkFile file : shares.listVersions(chunk)) {
+        var version = new AgreedChunk(chunk, shares.getLayout(), file, new HashMap<>());
+        versions.add(
+            new Version(
+                version,
+                calls.stream()
+                    .map(x -> cache.findEntry(version.createKey(x, partyIndex)))
+                    .toList()));
       }
     }
-    return common;
+  }
+
+  /** Returns whether the operators of {@code committee} can compute {@code columns} from it. */
+  static boolean isUsable(
+      StandbyLayout layout,
+      List<String> committee,
+      List<Column> columns,
+      DataDictionary dictionary) {
+    return layout.getOperators().containsAll(committee)
+        && columns.stream().allMatch(x -> areInputsStored(layout, x.expression(), dictionary));
+  }
+
+  /**
+   * Fetches {@code chunk} unless this worker has a version of it, as when its triple stands in for
+   * both homes. The future never fails, since the vote shows what is missing.
+   */
+  static CompletableFuture<Boolean> fetchIfMissing(SiteChunk chunk, List<SiteShares> layouts) {
+    return layouts.stream().anyMatch(shares -> !shares.listVersions(chunk).isEmpty())
+        ? CompletableFuture.completedFuture(true)
+        : CompletableFuture.allOf(
+                layouts.stream()
+                    .map(shares -> shares.storeDurableVersion(chunk))
+                    .toArray(CompletableFuture<?>[]::new))
+            .handle((_, error) -> error == null);
+  }
+
+  StandbyVote.Chunk createVote() {
+    var vote = StandbyVote.Chunk.newBuilder();
+    for (Version version : versions) {
+      vote.addVersionsBuilder()
+          .setChunkId(version.chunk().file().getChunkId())
+          .addAllCachedGenerations(
+              version.matches().stream().map(x -> x.map(Entry::generation).orElse(0L)).toList());
+    }
+    return vote.build();
+  }
+
+  /** Returns the first version of the leader that all have. {@code votes} are in party order. */
+  Optional<AgreedChunk> countVotes(List<StandbyVote.Chunk> votes) {
+    for (StandbyVote.Version proposed : votes.getFirst().getVersionsList()) {
+      List<StandbyVote.Version> common =
+          votes.stream()
+              .flatMap(vote ->
+                  vote.getVersionsList().stream()
+                      .filter(x -> x.getChunkId().equals(proposed.getChunkId()))
+                      .limit(1))
+              .toList();
+      if (common.size() == votes.size()) {
+        return versions.stream()
+            .filter(x -> x.chunk().file().getChunkId().equals(proposed.getChunkId()))
+            .findFirst()
+            .map(version -> retainCommonMatches(version, common));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private AgreedChunk retainCommonMatches(Version version, List<StandbyVote.Version> votes) {
+    for (int index = 0; index < calls.size(); index++) {
+      int callIndex = index;
+      Input.HasCode call = calls.get(index);
+      version
+          .matches()
+          .get(index)
+          .ifPresent(entry -> {
+            if (votes.stream()
+                .allMatch(x -> x.getCachedGenerations(callIndex) == entry.generation())) {
+              version.chunk().matches().put(call, entry.plane());
+            } else {
+              cache.removeEntry(version.chunk().createKey(call, partyIndex), entry);
+            }
+          });
+    }
+    return version.chunk();
   }
 
   /**
    * Returns whether the site has shared each input as the query defines it, or with fewer levels.
    * An optional column that it has not shared is null in all its rows.
    */
-  private boolean areInputsStored(RecordExpression expression, DataDictionary dictionary) {
+  private static boolean areInputsStored(
+      StandbyLayout layout, RecordExpression expression, DataDictionary dictionary) {
     return expression.listInputs().stream()
         .map(ColumnEncoding::getStoredColumn)
         .allMatch(name ->
@@ -158,15 +149,5 @@ final class StandbyOffer {
                         .map(StandbyLayout::formatDefinition)
                         .anyMatch(placement.column().getDefinition()::equals))
                 .orElseGet(() -> DataDictionary.isOptional(name)));
-  }
-
-  private CodeMatchCache.Key createKey(Input.HasCode call) {
-    return new CodeMatchCache.Key(watermark.getSite(), layout.getId(), call);
-  }
-
-  private static ByteString computeDigest(List<ChunkFile> chunks) {
-    Hasher hasher = Hashing.sha256().newHasher();
-    chunks.forEach(chunk -> hasher.putBytes(chunk.getChunkId().asReadOnlyByteBuffer()));
-    return ByteString.copyFrom(hasher.hash().asBytes());
   }
 }

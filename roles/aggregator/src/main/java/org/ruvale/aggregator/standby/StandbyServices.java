@@ -1,10 +1,12 @@
 package org.ruvale.aggregator.standby;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -40,7 +42,7 @@ public final class StandbyServices {
     context
         .rpcServer()
         .register(
-            new ChunkService(context, store),
+            new ChunkService(store),
             new AccessPolicy()
                 .allow(StandbyChunkServiceGrpc.getReadChunkMethod(), Role.AGGREGATOR));
   }
@@ -61,8 +63,7 @@ public final class StandbyServices {
       if (disk.isStalled()) {
         throw Status.UNAVAILABLE.withDescription("The worker's disk hangs").asRuntimeException();
       }
-      boolean durable = awaitRows(Caller.get().organization(), request);
-      response.onNext(StandbyStoreResponse.newBuilder().setDurable(durable).build());
+      response.onNext(awaitRows(Caller.get().organization(), request));
       response.onCompleted();
     }
 
@@ -78,18 +79,23 @@ public final class StandbyServices {
       }
     }
 
-    private boolean awaitRows(String site, StandbyStoreRequest request) {
+    private StandbyStoreResponse awaitRows(String site, StandbyStoreRequest request) {
       Optional<SiteShares> shares = store.findShares(site, request.getLayoutId());
       if (shares.isEmpty()) {
         awaitRegister(site, request.getLayoutId());
-        return false;
+        return StandbyStoreResponse.getDefaultInstance();
       }
       try {
         Uninterruptibles.getUninterruptibly(
-            shares.get().storeRows(request.getWatermark()), STORE_TIMEOUT);
-        return true;
+            shares.get().storeRows(request.getWatermark(), request.getFirstHomeOnly()),
+            STORE_TIMEOUT);
+        BitSet chunks = shares.get().listStoredChunks(request.getWatermark());
+        return StandbyStoreResponse.newBuilder()
+            .setDurable(true)
+            .setStoredChunks(ByteString.copyFrom(chunks.toByteArray()))
+            .build();
       } catch (TimeoutException e) {
-        return false;
+        return StandbyStoreResponse.getDefaultInstance();
       } catch (ExecutionException | CancellationException e) {
         throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
       }
@@ -98,26 +104,27 @@ public final class StandbyServices {
 
   private static final class ChunkService
       extends StandbyChunkServiceGrpc.StandbyChunkServiceImplBase {
-    private final NodeContext context;
     private final StandbyStore store;
 
-    ChunkService(NodeContext context, StandbyStore store) {
-      this.context = context;
+    ChunkService(StandbyStore store) {
       this.store = store;
     }
 
     @Override
     public void readChunk(StandbyChunkRequest request, StreamObserver<StandbyChunk> response) {
-      ChunkFile file =
+      SiteShares shares =
           store
               .findShares(request.getSite(), request.getLayoutId())
-              .flatMap(shares ->
-                  shares.findFile(new ChunkVersion(request.getChunkIndex(), request.getRowCount())))
+              .orElseThrow(Status.NOT_FOUND::asRuntimeException);
+      ChunkFile file =
+          shares
+              .findFile(new ChunkVersion(request.getChunkIndex(), request.getRowCount()))
               .orElseThrow(Status.NOT_FOUND::asRuntimeException);
       try {
         response.onNext(
-            file.readCommonShares(
-                context.network().aggregatorOperators().indexOf(Caller.get().organization())));
+            request.getIdOnly()
+                ? StandbyChunk.newBuilder().setChunkId(file.getChunkId()).build()
+                : file.readCommonShares(shares.getLayout(), Caller.get().organization()));
       } catch (IOException e) {
         throw Status.NOT_FOUND.withDescription("The chunk is damaged").asRuntimeException();
       }

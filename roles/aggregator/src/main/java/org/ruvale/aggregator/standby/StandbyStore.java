@@ -4,28 +4,31 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.controlclient.StandbySites;
 import org.ruvale.node.Loops;
 import org.ruvale.node.NodeContext;
+import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.sharing.StandbyLayout;
 import org.ruvale.storage.FileStore;
-import org.ruvale.wire.StandbyColumn;
 import org.ruvale.wire.StandbyState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps this worker's files equal to the sites' standby registers: it fetches the chunks that are
- * missing or damaged, and deletes those of a site that has opted out or has changed its layout.
+ * Keeps this worker's files equal to the sites' standby registers: it fetches its chunks that are
+ * missing or damaged, and deletes those of other homes, and of layouts that no register has.
  */
 public final class StandbyStore implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StandbyStore.class);
@@ -35,8 +38,12 @@ public final class StandbyStore implements AutoCloseable {
   private final ControlClient control;
   private final FileStore files;
   private final CodeMatchCache codeMatches = new CodeMatchCache();
-  private final Map<String, SiteShares> sharesBySite = new ConcurrentHashMap<>();
-  private final Map<String, CompletableFuture<Void>> repairs = new HashMap<>();
+
+  /** The site's current layout first, and then the previous one. */
+  private final Map<String, List<SiteShares>> sharesBySite = new ConcurrentHashMap<>();
+
+  private final Set<String> alwaysUsedSites = ConcurrentHashMap.newKeySet();
+  private final Map<SiteShares, CompletableFuture<Void>> repairs = new HashMap<>();
   private final Map<String, String> lastErrors = new ConcurrentHashMap<>();
   private final Thread thread =
       Thread.ofPlatform()
@@ -65,35 +72,45 @@ public final class StandbyStore implements AutoCloseable {
     return caughtUp;
   }
 
-  /** Returns the stored rows of each site that has opted in. */
+  /** Returns this worker's rows of each site that has opted in, in the site's current layout. */
   public Map<String, Long> countStoredRows() {
     Map<String, Long> rowCounts = new TreeMap<>();
-    sharesBySite.forEach((site, shares) -> rowCounts.put(site, shares.countStoredRows()));
+    sharesBySite.forEach(
+        (site, shares) -> rowCounts.put(site, shares.getFirst().countStoredRows()));
     return rowCounts;
+  }
+
+  public boolean hasShares(String site) {
+    return sharesBySite.containsKey(site);
+  }
+
+  /** Returns the sites whose shares queries should use, given which sites are offline. */
+  public List<String> listStandbySites(Predicate<String> isOffline) {
+    return sharesBySite.keySet().stream()
+        .filter(site -> alwaysUsedSites.contains(site) || isOffline.test(site))
+        .toList();
   }
 
   @Override
   public void close() {
     thread.interrupt();
-    sharesBySite.values().forEach(SiteShares::close);
+    sharesBySite.values().forEach(shares -> shares.forEach(SiteShares::close));
+  }
+
+  DataDictionary getDictionary() {
+    return context.network().dictionary().withEventTypes();
   }
 
   CodeMatchCache getCodeMatches() {
     return codeMatches;
   }
 
-  Optional<SiteShares> findShares(String site) {
-    return Optional.ofNullable(sharesBySite.get(site));
+  List<SiteShares> listShares(String site) {
+    return sharesBySite.getOrDefault(site, List.of());
   }
 
   Optional<SiteShares> findShares(String site, String layoutId) {
-    return findShares(site).filter(shares -> shares.getLayout().getId().equals(layoutId));
-  }
-
-  boolean isAlwaysUsed(String site) {
-    return StandbySites.findState(control.getState(), site)
-        .filter(StandbyState::getAlwaysUsed)
-        .isPresent();
+    return listShares(site).stream().filter(x -> x.getLayout().getId().equals(layoutId)).findAny();
   }
 
   private void followRegisters() {
@@ -121,11 +138,12 @@ public final class StandbyStore implements AutoCloseable {
     for (String site : context.network().sites()) {
       StandbyState standby =
           StandbySites.findState(state, site).orElse(StandbyState.getDefaultInstance());
-      applyColumns(site, standby.getColumnsList());
-      SiteShares shares = sharesBySite.get(site);
-      if (shares != null) {
-        repairShares(site, shares, standby.getDurable().getRowCount());
+      if (standby.getAlwaysUsed()) {
+        alwaysUsedSites.add(site);
+      } else {
+        alwaysUsedSites.remove(site);
       }
+      applyLayouts(site, List.of(standby, standby.getPrevious()));
     }
     if (hasUnusedFiles) {
       deleteUnusedFiles();
@@ -133,34 +151,50 @@ public final class StandbyStore implements AutoCloseable {
     }
   }
 
-  private void applyColumns(String site, List<StandbyColumn> columns) throws IOException {
-    SiteShares shares = sharesBySite.get(site);
-    if (shares != null && !shares.getLayout().getColumns().equals(columns)) {
-      sharesBySite.remove(site);
-      repairs.remove(site);
-      shares.close();
-      codeMatches.invalidateSite(site);
-      hasUnusedFiles = true;
+  private void applyLayouts(String site, List<StandbyState> states) throws IOException {
+    List<SiteShares> previous = listShares(site);
+    Map<SiteShares, Long> watermarks = new LinkedHashMap<>();
+    for (StandbyState state : states) {
+      var layout = new StandbyLayout(state, context.network().aggregatorOperators());
+      if (state.getColumnsCount() > 0
+          && layout.getOperators().contains(context.self().organization())) {
+        Optional<SiteShares> existing = findShares(site, layout.getId());
+        watermarks.put(
+            existing.isPresent()
+                ? existing.get()
+                : new SiteShares(files, new ChunkFetcher(context, site, layout)),
+            state.getDurable().getRowCount());
+      }
     }
-    if (!columns.isEmpty() && !sharesBySite.containsKey(site)) {
-      var fetcher = new ChunkFetcher(context, site, new StandbyLayout(columns));
-      sharesBySite.put(site, new SiteShares(files, fetcher));
+    watermarks.forEach(SiteShares::setDurableWatermark);
+    sharesBySite.compute(
+        site, (_, _) -> watermarks.isEmpty() ? null : List.copyOf(watermarks.keySet()));
+    for (SiteShares shares : previous) {
+      if (!watermarks.containsKey(shares)) {
+        repairs.remove(shares);
+        shares.close();
+        codeMatches.invalidateSite(site);
+        hasUnusedFiles = true;
+      }
+    }
+    for (var entry : watermarks.entrySet()) {
+      repairShares(site, entry.getKey(), entry.getValue());
     }
   }
 
   private void repairShares(String site, SiteShares shares, long durableWatermark)
       throws IOException {
-    CompletableFuture<Void> previous = repairs.get(site);
+    CompletableFuture<Void> previous = repairs.get(shares);
     if (previous != null && !previous.isDone()) {
       return;
     }
-    CompletableFuture<Void> repair = shares.storeRows(durableWatermark);
+    CompletableFuture<Void> repair = shares.storeRows(durableWatermark, false);
     if (repair.state() == Future.State.SUCCESS) {
       lastErrors.remove(site);
-      shares.deleteSupersededVersions(durableWatermark);
+      shares.deleteUnusedVersions(durableWatermark);
     }
     repairs.put(
-        site,
+        shares,
         repair.exceptionally(error -> {
           logError(site, error);
           return null;
@@ -168,7 +202,11 @@ public final class StandbyStore implements AutoCloseable {
   }
 
   private void deleteUnusedFiles() throws IOException {
-    List<String> prefixes = sharesBySite.values().stream().map(SiteShares::getFilePrefix).toList();
+    List<String> prefixes =
+        sharesBySite.values().stream()
+            .flatMap(List::stream)
+            .map(SiteShares::getFilePrefix)
+            .toList();
     for (String name : files.listNames()) {
       if (prefixes.stream().noneMatch(name::startsWith)) {
         files.delete(name);

@@ -36,6 +36,21 @@ class ReplicaProbesTest {
     assertThat(probes.hasFailed()).isFalse();
   }
 
+  @Test
+  void punctualReplicaIsOverdueEarlyAndALateOneIsNot() {
+    probes.startProbing();
+    probes.recordError(true);
+    nowMillis += 450;
+    assertThat(probes.isOverdue()).isTrue();
+    assertThat(probes.hasFailed()).isFalse();
+    probes.recordAnswer();
+
+    probes.startProbing();
+    probes.recordError(true);
+    nowMillis += 800;
+    assertThat(probes.isOverdue()).isFalse();
+  }
+
   private boolean hasFailedAfterDelay(long delayMillis) {
     probes.startProbing();
     probes.recordError(true);

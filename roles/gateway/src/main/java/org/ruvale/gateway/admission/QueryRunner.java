@@ -24,6 +24,7 @@ import org.ruvale.error.ErrorCode;
 import org.ruvale.error.RefusedException;
 import org.ruvale.gateway.execution.ExecutionRequest;
 import org.ruvale.gateway.execution.QueryExecutor;
+import org.ruvale.gateway.execution.StandbyWeights;
 import org.ruvale.node.Failpoints;
 import org.ruvale.node.NodeContext;
 import org.ruvale.query.CompiledQuery;
@@ -249,8 +250,10 @@ public final class QueryRunner {
     }
   }
 
-  private static long getWeight(CompiledQuery compiled) {
-    return 1 + compiled.estimatedGatesPerRecord();
+  private long getWeight(CompiledQuery compiled) {
+    return 1
+        + compiled.estimatedGatesPerRecord()
+        + StandbyWeights.estimateGatesPerRecord(compiled.plan(), executor.listStandbySites());
   }
 
   /** Uses only control's times, since this gateway's clock can differ from control's. */

@@ -1,13 +1,14 @@
 package org.ruvale.gateway.execution;
 
-import org.ruvale.wire.AggregatorCommittee;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,10 +25,12 @@ import org.ruvale.scheduling.QuerySchedule.Policy;
 import org.ruvale.scheduling.TripleGroup;
 import org.ruvale.scheduling.TripleLoads;
 import org.ruvale.wire.AggregatorCommand;
+import org.ruvale.wire.AggregatorCommittee;
 import org.ruvale.wire.AggregatorEvaluateRequest;
 import org.ruvale.wire.AggregatorEvent;
 import org.ruvale.wire.AggregatorFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.AggregatorStandbyHome;
 
 /**
  * Runs a {@link QuerySchedule} on the workers. A worker's fault repeats its tasks on other triples.
@@ -39,27 +42,41 @@ final class Attempt {
 
   /** What the attempts of a gateway have in common. */
   record Environment(
-      NodeContext context, WorkerMonitor monitor, CommitteeSelector committees, TripleLoads loads) {}
+      NodeContext context,
+      WorkerMonitor monitor,
+      CommitteeSelector committees,
+      TripleLoads loads) {}
 
   /**
    * How one attempt runs.
    *
    * @param selector that of the attempt's one committee
- * @param triples disjoint; only these get leases
+   * @param triples disjoint; only these get leases
    * @param timeoutCount the heartbeat timeouts after which a worker is replaced
+   * @param standbySites those whose columns come from their standby shares
    */
-  record Options(TripleSelector selector, List<Triple> triples, Policy policy, boolean background, int timeoutCount) {}
+  record Options(
+      TripleSelector selector,
+      List<Triple> triples,
+      Policy policy,
+      boolean background,
+      int timeoutCount,
+      List<String> standbySites) {}
 
   private final NodeContext context;
   private final WorkerMonitor monitor;
   private final CommitteeSelector committees;
-private final TripleSelector selector;
+  private final TripleSelector selector;
   private final Options options;
   private final Consumer<AggregatorFailure> onWorkerFailure;
   private final QuerySchedule schedule;
   private final WorkerCalls calls;
 
   private final Map<String, Triple> triplesByName;
+
+  /** They are fixed for the attempt, so that all leases get the same sharing of a column. */
+  private final Set<Triple> standbyHomes = new HashSet<>();
+
   private final List<Grant> grants = new ArrayList<>();
   private final Map<Long, Grant> liveGrantsById = new HashMap<>();
   private final Set<Grant> weightedGrants = Sets.newIdentityHashSet();
@@ -77,12 +94,14 @@ private final TripleSelector selector;
     context = environment.context();
     monitor = environment.monitor();
     committees = environment.committees();
-selector = options.selector();
+    selector = options.selector();
     this.options = options;
     this.onWorkerFailure = onWorkerFailure;
 
     triplesByName = Maps.uniqueIndex(options.triples(), Triple::getName);
     schedule = new QuerySchedule(environment.loads(), query.getRelativePrice(), options.policy());
+    List<AggregatorStandbyHome> homes =
+        options.standbySites().isEmpty() ? List.of() : chooseStandbyHomes(environment.loads());
     calls =
         new WorkerCalls(
             context.channels(),
@@ -95,7 +114,13 @@ selector = options.selector();
                 .setAttemptId(RANDOM.nextLong())
                 .setBackground(options.background())
                 .setStartMillis(query.submittedAt().toEpochMilli())
-                .setTicket(query.ticket()).setCommittee(AggregatorCommittee.newBuilder().addAllOperators(selector.getCommittee().operators()).setTerm(selector.getTerm()))
+                .setTicket(query.ticket())
+                .addAllStandbySites(options.standbySites())
+                .addAllStandbyHomes(homes)
+                .setCommittee(
+                    AggregatorCommittee.newBuilder()
+                        .addAllOperators(selector.getCommittee().operators())
+                        .setTerm(selector.getTerm()))
                 .build());
   }
 
@@ -107,6 +132,7 @@ selector = options.selector();
    */
   long[] run(Runnable awaitDebit, Runnable checkActive) throws AttemptFailedException {
     try {
+      standbyHomes.forEach(home -> home.workers().forEach(calls::openCall));
       while (true) {
         if (!isDebited && schedule.isFetched()) {
           awaitDebit.run();
@@ -147,6 +173,22 @@ selector = options.selector();
     return failedTriples;
   }
 
+  private List<AggregatorStandbyHome> chooseStandbyHomes(TripleLoads loads) {
+    List<AggregatorStandbyHome> homes = new ArrayList<>();
+    selector
+        .assignStandbyTasks(loads.selectRowOwners(List.copyOf(triplesByName.keySet())))
+        .forEach((name, tasks) -> {
+          Triple triple = requireNonNull(triplesByName.get(name));
+          standbyHomes.add(triple);
+          homes.add(
+              AggregatorStandbyHome.newBuilder()
+                  .setTriple(triple.toMessage())
+                  .setTasks(ByteString.copyFrom(tasks.toByteArray()))
+                  .build());
+        });
+    return homes;
+  }
+
   private void revokeLeases() {
     for (Lease lease : schedule.takeRevokedLeases()) {
       Grant grant = getGrant(lease);
@@ -156,9 +198,12 @@ selector = options.selector();
     }
   }
 
-  private void grantLeases() {
+  private void grantLeases() throws AttemptFailedException {
     boolean isFirst = grants.isEmpty();
     for (Lease lease : schedule.grantLeases(this::listGroups, getSeconds())) {
+      if (!Collections.disjoint(standbyHomes, failedTriples)) {
+        throw new AttemptFailedException(lastFailure);
+      }
       Grant grant = new Grant(RANDOM.nextLong(), lease, x -> requireNonNull(triplesByName.get(x)));
       grants.add(grant);
       liveGrantsById.put(grant.id(), grant);
@@ -261,11 +306,12 @@ selector = options.selector();
   }
 
   /** Another committee needs a new attempt, which starts once this one has no triple left. */
-private boolean isOperatorReplaced(NodeDescriptor worker) {
- return monitor.hasTimedOut(worker, 1) && committees.selectCommittee().getCommittee().getPartyIndex(worker.organization()) < 0;
-}
+  private boolean isOperatorReplaced(NodeDescriptor worker) {
+    return monitor.hasTimedOut(worker, 1)
+        && committees.selectCommittee().getCommittee().getPartyIndex(worker.organization()) < 0;
+  }
 
-/** Fails the leases that need {@code worker} for their sums or their rows. */
+  /** Fails the leases that need {@code worker} for their sums or their rows. */
   private void replaceWorker(NodeDescriptor worker, AggregatorFailure failure) {
     for (Triple triple : options.triples()) {
       if (triple.workers().contains(worker) && failedTriples.add(triple)) {
@@ -275,7 +321,8 @@ private boolean isOperatorReplaced(NodeDescriptor worker) {
         for (Lease lease : schedule.listLiveLeases()) {
           Grant grant = getGrant(lease);
           if (grant.triple().equals(triple)
-              || (schedule.isFetching(lease) && grant.rowOwners().contains(triple))) {
+              || (schedule.isFetching(lease)
+                  && (grant.rowOwners().contains(triple) || standbyHomes.contains(triple)))) {
             liveGrantsById.remove(grant.id());
             schedule.recordFailure(lease, getSeconds());
           }

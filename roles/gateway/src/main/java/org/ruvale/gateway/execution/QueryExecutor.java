@@ -1,6 +1,7 @@
 package org.ruvale.gateway.execution;
 
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import org.ruvale.error.RefusedException;
 import org.ruvale.scheduling.OverloadedException;
@@ -40,6 +41,11 @@ public interface QueryExecutor extends AutoCloseable {
    */
   default Reservation reserveCapacity(String project, long weight, Duration timeout) {
     return () -> {};
+  }
+
+  /** Returns the sites whose standby shares a query would use now. */
+  default Set<String> listStandbySites() {
+    return Set.of();
   }
 
   /** Starts a query. One that is {@code alreadyDebited} is retried on overloaded workers too. */

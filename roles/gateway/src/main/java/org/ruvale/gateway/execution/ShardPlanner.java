@@ -1,14 +1,14 @@
 package org.ruvale.gateway.execution;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
-import java.util.Map;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.scheduling.TaskPlacement;
@@ -41,7 +41,8 @@ record ShardPlanner(List<String> names, List<String> keys, int neededShardCount,
    * @param leaders the first operator's workers
    * @param shardCount see {@link SchedulingSettings}
    */
-  static ShardPlanner create(List<NodeDescriptor> leaders, List<String> keys, long slotCount, int shardCount) {
+  static ShardPlanner create(
+      List<NodeDescriptor> leaders, List<String> keys, long slotCount, int shardCount) {
     List<String> names = leaders.stream().map(NodeDescriptor::name).toList();
     if (shardCount == 0
         && leaders.stream().map(NodeDescriptor::host).distinct().count() < leaders.size()) {
@@ -49,7 +50,8 @@ record ShardPlanner(List<String> names, List<String> keys, int neededShardCount,
     }
     int neededCount = (int) Math.max(1, Math.ceilDiv(slotCount, MAX_SHARD_SLOT_COUNT));
     int groupSize = shardCount > 0 ? shardCount : REDUNDANCY * neededCount;
-    return new ShardPlanner(names, keys, Math.min(neededCount, groupSize), Math.max(1, names.size() / groupSize));
+    return new ShardPlanner(
+        names, keys, Math.min(neededCount, groupSize), Math.max(1, names.size() / groupSize));
   }
 
   /** Returns the groups that have enough {@code usable} triples, or else one group of all. */
@@ -66,9 +68,17 @@ record ShardPlanner(List<String> names, List<String> keys, int neededShardCount,
       }
     }
     return groups.isEmpty() && !usable.isEmpty()
-        ? List.of(new TripleGroup(getPlacement(names), usable)) : groups; }
+        ? List.of(new TripleGroup(getPlacement(names), usable))
+        : groups;
+  }
 
-private TaskPlacement getPlacement(List<String> members) {
- return PLACEMENTS.getUnchecked(Maps.toMap(members, name -> Iterables.get(keys, names.indexOf(name), name)));
-}
+  /** Standby shares are stored on all triples, whatever their groups. */
+  TaskPlacement getStandbyPlacement() {
+    return getPlacement(names);
+  }
+
+  private TaskPlacement getPlacement(List<String> members) {
+    return PLACEMENTS.getUnchecked(
+        Maps.toMap(members, name -> Iterables.get(keys, names.indexOf(name), name)));
+  }
 }

@@ -1,27 +1,31 @@
 package org.ruvale.gateway.execution;
 
-import org.ruvale.config.Committee;
-import org.ruvale.config.AggregatorOperators;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.ruvale.config.AggregatorOperators;
+import org.ruvale.config.Committee;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.gateway.execution.WorkerStates.Health;
 import org.ruvale.scheduling.TripleGroup;
 
-/** Forms the triples of one committee that may get leases, from the workers' health. Thread-safe. */
+/**
+ * Forms the triples of one committee that may get leases, from the workers' health. Thread-safe.
+ */
 final class TripleSelector {
   private final WorkerStates monitor;
   private final Committee committee;
-private final long term;
-private final int shardCount;
-private final List<List<NodeDescriptor>> workersByOperator;
-private final List<String> tripleKeys;
+  private final long term;
+  private final int shardCount;
+  private final List<List<NodeDescriptor>> workersByOperator;
+  private final List<String> tripleKeys;
 
   /** {@code shardCount} is that of the {@link SchedulingSettings}. */
   TripleSelector(WorkerStates monitor, Committee committee, long term, int shardCount) {
@@ -92,6 +96,11 @@ private final List<String> tripleKeys;
         .forEach(failedTriples::add);
   }
 
+  /** Returns the tasks whose standby chunks each of the {@code usable} triples evaluates. */
+  Map<String, BitSet> assignStandbyTasks(List<String> usable) {
+    return createPlanner().getStandbyPlacement().assignTasks(usable);
+  }
+
   /** Returns the number of groups that can run queries side by side. */
   int countGroups() {
     return formGroups(formHealthiestTriples(Health.HEALTHY)).size();
@@ -130,8 +139,7 @@ private final List<String> tripleKeys;
    */
   List<Triple> formWarmUpGroup() {
     List<Triple> serving = formHealthiestTriples(Health.HEALTHY);
-    return Triple.formTriples(workersByOperator, x -> isAtLeast(x, Health.COLD))
-        .stream()
+    return Triple.formTriples(workersByOperator, x -> isAtLeast(x, Health.COLD)).stream()
         .filter(triple -> !serving.contains(triple) && !isAtLeast(triple, Health.HEALTHY))
         .filter(triple -> triple.workers().stream().allMatch(x -> monitor.getWeight(x) == 0))
         .filter(triple -> !breaksLiveTriple(triple, formAlignedTriples()))
@@ -164,7 +172,7 @@ private final List<String> tripleKeys;
    * a late heartbeat is no reason to form one.
    */
   private List<Triple> formHealthiestTriples(Health bestLevel) {
-    
+
     List<Triple> alignedTriples = Triple.formTriples(workersByOperator, _ -> true);
     for (Health level : EnumSet.range(bestLevel, Health.LATE)) {
       List<Triple> triples =
@@ -211,7 +219,12 @@ private final List<String> tripleKeys;
 
   private ShardPlanner createPlanner() {
     List<NodeDescriptor> leaders = workersByOperator.getFirst();
-    long slotCount = workersByOperator.stream().flatMap(List::stream).mapToLong(monitor::getSlotCount).max().orElse(0);
+    long slotCount =
+        workersByOperator.stream()
+            .flatMap(List::stream)
+            .mapToLong(monitor::getSlotCount)
+            .max()
+            .orElse(0);
     return ShardPlanner.create(leaders, tripleKeys, slotCount, shardCount);
   }
 

@@ -1,12 +1,9 @@
 package org.ruvale.gateway.execution;
 
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.LoadingCache;
-import org.ruvale.node.CommitteeTerms;
-import org.ruvale.wire.AggregatorCommittee;
-import org.ruvale.config.AggregatorOperators;
 import com.google.common.base.Ticker;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
@@ -14,15 +11,20 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.ruvale.config.AggregatorOperators;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.gateway.execution.WorkerStates.Health;
+import org.ruvale.node.CommitteeTerms;
 import org.ruvale.node.FailureDetector;
 import org.ruvale.node.Loops;
 import org.ruvale.node.NodeContext;
+import org.ruvale.wire.AggregatorCommittee;
 import org.ruvale.wire.AggregatorLoad;
 import org.ruvale.wire.AggregatorLoadRequest;
 import org.ruvale.wire.AggregatorServiceGrpc;
@@ -50,6 +52,7 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
     final AtomicLong localWeight = new AtomicLong();
     volatile long otherWeight;
     volatile long slotCount;
+    volatile List<String> standbySites = List.of();
 
     volatile boolean connected = true;
     volatile boolean ready;
@@ -61,9 +64,10 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
   private final NodeContext context;
   private final Ticker ticker;
   private final Map<NodeDescriptor, WorkerState> states = new ConcurrentHashMap<>();
-  private final LoadingCache<NetworkConfig, AggregatorOperators> operatorsByNetwork = CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(NetworkConfig::getOperators));
-private final CommitteeTerms committees = new CommitteeTerms();
-private volatile boolean closed;
+  private final LoadingCache<NetworkConfig, AggregatorOperators> operatorsByNetwork =
+      CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(NetworkConfig::getOperators));
+  private final CommitteeTerms committees = new CommitteeTerms();
+  private volatile boolean closed;
 
   WorkerMonitor(NodeContext context, Ticker ticker) {
     this.context = context;
@@ -73,15 +77,15 @@ private volatile boolean closed;
 
   @Override
   public AggregatorOperators getOperators() {
- return operatorsByNetwork.getUnchecked(context.network());
-}
+    return operatorsByNetwork.getUnchecked(context.network());
+  }
 
-@Override
-public AggregatorCommittee getLatestCommittee() {
- return committees.getLatest();
-}
+  @Override
+  public AggregatorCommittee getLatestCommittee() {
+    return committees.getLatest();
+  }
 
-@Override
+  @Override
   public Health getHealth(NodeDescriptor worker) {
     WorkerState state = getState(worker);
     Duration heartbeatAge = state.detector.getTimeSinceHeartbeat();
@@ -119,6 +123,14 @@ public AggregatorCommittee getLatestCommittee() {
         .map(states::get)
         .map(state -> (double) state.otherWeight / ExecutionRequest.FIXED_PRICE)
         .orElse(0.0);
+  }
+
+  /** Returns the sites for which any punctual worker asks to use the standby shares. */
+  Set<String> listStandbySites() {
+    return states.values().stream()
+        .filter(state -> state.connected && !state.detector.hasTimedOut(1))
+        .flatMap(state -> state.standbySites.stream())
+        .collect(Collectors.toSet());
   }
 
   void addWeight(NodeDescriptor worker, long change) {
@@ -182,9 +194,10 @@ public AggregatorCommittee getLatestCommittee() {
       state.ready = load.getReady();
       state.cold = load.getCold();
       state.slotCount = load.getSlotCount();
+      state.standbySites = load.getStandbySitesList();
 
       committees.recordCommittee(load.getCommittee());
-state.detector.recordHeartbeat();
+      state.detector.recordHeartbeat();
       state.connected = true;
     }
   }

@@ -1,10 +1,8 @@
 package org.ruvale.gateway.execution;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import java.util.stream.Stream;
-import org.ruvale.node.CommitteeTerms;
-import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,10 +15,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.error.RefusedException;
 import org.ruvale.node.Backoff;
+import org.ruvale.node.CommitteeTerms;
 import org.ruvale.node.NodeContext;
 import org.ruvale.scheduling.QueryQueue;
 import org.ruvale.scheduling.QuerySchedule.Policy;
@@ -62,7 +62,8 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     int shardCount = context.getSettings(SchedulingSettings.DEFAULT).shardCount();
     committees = new CommitteeSelector(monitor, ticker, shardCount);
     environment =
-        new Attempt.Environment(context, monitor, committees, new TripleLoads(monitor::getOtherCost));
+        new Attempt.Environment(
+            context, monitor, committees, new TripleLoads(monitor::getOtherCost));
     warmer = new WorkerWarmer(environment);
     queue = new QueryQueue(() -> committees.getSelector().countGroups(), ticker);
     context
@@ -75,6 +76,11 @@ public final class WorkerQueryExecutor implements QueryExecutor {
   public Reservation reserveCapacity(String project, long weight, Duration timeout) {
     return queue.reserveEntry(project, ExecutionRequest.computeRelativePrice(weight), timeout)
         ::close;
+  }
+
+  @Override
+  public Set<String> listStandbySites() {
+    return monitor.listStandbySites();
   }
 
   @Override
@@ -101,9 +107,10 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     private final CompletableFuture<Void> debitCommitted = new CompletableFuture<>();
     private final CompletableFuture<long[]> result = new CompletableFuture<>();
     private final Set<Triple> failedTriples = new HashSet<>();
+    private final StandbyChoices standby = new StandbyChoices();
     private final Set<String> awaitedSites = ConcurrentHashMap.newKeySet();
     private final Multiset<String> failuresByOperator = HashMultiset.create();
-private final QueryQueue.Entry entry;
+    private final QueryQueue.Entry entry;
     private volatile @Nullable AggregatorFailure lastFailure;
     private volatile Instant attemptDeadline = Instant.MIN;
 
@@ -113,9 +120,9 @@ private final QueryQueue.Entry entry;
     private int timeoutCount = 1;
 
     /** The attempts that have failed because of workers. */
-private int workerFailureCount;
+    private int workerFailureCount;
 
-/** Whether a division by speed has exceeded a worker's memory. */
+    /** Whether a division by speed has exceeded a worker's memory. */
     private boolean isEven;
 
     RetryingExecution(ExecutionRequest request, boolean alreadyDebited) {
@@ -160,32 +167,45 @@ private int workerFailureCount;
     }
 
     private long[] retryUntilDeadline() {
-      for (int failureCount = 0; ; failureCount++) {
+      int failureCount = 0;
+      while (true) {
         checkActive();
         awaitSlot();
-        // Two failures in a committee whose workers all report may be due to the links between them.
-TripleSelector selector = workerFailureCount > 0 && workerFailureCount % 2 == 0 ? committees.selectAlternative(failuresByOperator) : committees.selectCommittee();
-List<Triple> triples = isEven ? selector.selectResponsiveTriples() : selector.selectTriples(failedTriples);
+        // Two failures in a committee whose workers all report may be due to the links between
+        // them.
+        TripleSelector selector =
+            workerFailureCount > 0 && workerFailureCount % 2 == 0
+                ? committees.selectAlternative(failuresByOperator)
+                : committees.selectCommittee();
+        List<Triple> triples =
+            isEven ? selector.selectResponsiveTriples() : selector.selectTriples(failedTriples);
         if (triples.isEmpty()) {
           entry.releaseSlot(false);
           sleepBeforeRetry(BACKOFF.firstDelay());
           continue;
         }
         var options =
-            new Attempt.Options(selector, triples,
+            new Attempt.Options(
+                selector,
+                triples,
                 isEven ? Policy.ROUND_ROBIN : Policy.EARLIEST_FINISH,
                 entry.isBackground(),
-                timeoutCount);
+                timeoutCount,
+                standby.listSites(monitor.listStandbySites()));
         Attempt attempt = new Attempt(environment, request, options, this::reportFailure);
         try {
           long[] output = runAttempt(attempt);
-committees.recordAnswer(selector);
-return output;
+          committees.recordAnswer(selector);
+          return output;
         } catch (AttemptFailedException e) {
           // A call that ran into the deadline says nothing about its worker.
           checkActive();
-          recordFailure(selector, attempt, e.getFailure(), failureCount);
-          awaitRetry(e.getFailure(), failureCount);
+          if (standby.recordFailure(e.getFailure())) {
+            reportFailure(e.getFailure());
+          } else {
+            recordFailure(selector, attempt, e.getFailure(), failureCount);
+            awaitRetry(e.getFailure(), failureCount++);
+          }
         }
       }
     }
@@ -252,7 +272,9 @@ return output;
         LOGGER.info("a part of query {} failed: {}", request.queryId(), failure.getMessage());
       }
       lastFailure = failure;
-Stream.of(failure.getWorker(), failure.getReportingWorker()).flatMap(name -> context.network().findNode(name).stream()).forEach(worker -> failuresByOperator.add(worker.organization()));
+      Stream.of(failure.getWorker(), failure.getReportingWorker())
+          .flatMap(name -> context.network().findNode(name).stream())
+          .forEach(worker -> failuresByOperator.add(worker.organization()));
       context
           .metrics()
           .counter("ruvale.gateway.failed.attempts", "kind", failure.getKind().name())
@@ -260,7 +282,8 @@ Stream.of(failure.getWorker(), failure.getReportingWorker()).flatMap(name -> con
     }
 
     /** Throws if no other attempt should follow. */
-    private void recordFailure(TripleSelector selector, Attempt attempt, AggregatorFailure failure, int failureCount) {
+    private void recordFailure(
+        TripleSelector selector, Attempt attempt, AggregatorFailure failure, int failureCount) {
       List<Triple> triples = attempt.listLeasedTriples();
       // An attempt that has no triple left has reported its last failure already.
       if (!failure.equals(lastFailure) || attempt.getFailedTriples().isEmpty()) {
@@ -284,11 +307,13 @@ Stream.of(failure.getWorker(), failure.getReportingWorker()).flatMap(name -> con
           isEven = true;
         }
         case TRANSIENT -> {
- timeoutCount = Math.min(2 * timeoutCount, MAX_TIMEOUT_COUNT);
- // A committee that has been replaced meanwhile needs no alternative.
- boolean isReplaced = selector.getTerm() != CommitteeTerms.TRIAL && !selector.getCommittee().equals(committees.selectCommittee().getCommittee());
- workerFailureCount = isReplaced ? 0 : workerFailureCount + 1;
-}
+          timeoutCount = Math.min(2 * timeoutCount, MAX_TIMEOUT_COUNT);
+          // A committee that has been replaced meanwhile needs no alternative.
+          boolean isReplaced =
+              selector.getTerm() != CommitteeTerms.TRIAL
+                  && !selector.getCommittee().equals(committees.selectCommittee().getCommittee());
+          workerFailureCount = isReplaced ? 0 : workerFailureCount + 1;
+        }
         default -> {}
       }
       // Mixed triples start with cold caches, so they are tried only for failures of workers.
@@ -298,7 +323,10 @@ Stream.of(failure.getWorker(), failure.getReportingWorker()).flatMap(name -> con
         failedTriples.clear();
       } else {
         // Of several triples, only those with a failed worker are avoided.
-        failedTriples.addAll(triples.size() == 1 ? triples : attempt.getFailedTriples());
+        failedTriples.addAll(
+            triples.size() == 1 && attempt.getFailedTriples().isEmpty()
+                ? triples
+                : attempt.getFailedTriples());
       }
     }
 

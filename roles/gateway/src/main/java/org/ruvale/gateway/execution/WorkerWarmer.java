@@ -58,13 +58,20 @@ final class WorkerWarmer implements AutoCloseable {
 
   private void warmTriple() {
     TripleSelector selector = environment.committees().getSelector();
-List<Triple> group = selector.formWarmUpGroup();
+    List<Triple> group = selector.formWarmUpGroup();
     Optional<ExecutionRequest> query = group.isEmpty() ? Optional.empty() : takeQuery();
     if (query.isEmpty()) {
       return;
     }
 
-    var options = new Attempt.Options(selector, group, Policy.EARLIEST_FINISH_WITHOUT_HEDGES, true, 1);
+    var options =
+        new Attempt.Options(
+            selector,
+            group,
+            Policy.EARLIEST_FINISH_WITHOUT_HEDGES,
+            true,
+            1,
+            List.copyOf(environment.monitor().listStandbySites()));
 
     try {
       new Attempt(environment, query.get(), options, _ -> {}).run(() -> {}, () -> {});

@@ -45,20 +45,17 @@ public final class StandbyChunkService extends StandbyChunkServiceGrpc.StandbyCh
 
   @Override
   public void readChunk(StandbyChunkRequest request, StreamObserver<StandbyChunk> observer) {
-    int operatorIndex =
-        context.network().aggregatorOperators().indexOf(Caller.get().organization());
-    if (operatorIndex < 0
-        || request.getChunkIndex() < 0
+    if (request.getChunkIndex() < 0
         || request.getRowCount() < 1
         || request.getRowCount() > CHUNK_ROWS) {
-      throw createError(Status.INVALID_ARGUMENT, "Invalid operator, chunk_index or row_count");
+      throw createError(Status.INVALID_ARGUMENT, "Invalid chunk_index or row_count");
     }
     long endRow = (long) request.getChunkIndex() * CHUNK_ROWS + request.getRowCount();
     ColumnStore.Snapshot snapshot =
         follower
             .awaitColumns(endRow, CATCH_UP_TIMEOUT)
             .orElseThrow(() -> createError(Status.UNAVAILABLE, "The replica lacks row " + endRow));
-    StandbyLayout layout = settings.createLayout(snapshot);
+    StandbyLayout layout = settings.createLayout(snapshot, context.network());
     if (!settings.enabled() || !layout.getId().equals(request.getLayoutId())) {
       throw createError(Status.FAILED_PRECONDITION, "The replica has other standby settings");
     }
@@ -70,7 +67,7 @@ public final class StandbyChunkService extends StandbyChunkServiceGrpc.StandbyCh
               layout,
               snapshot.chunks().get(request.getChunkIndex()),
               log.getBatchOfRow(endRow - 1).entry().getChainedDigest(),
-              operatorIndex));
+              Caller.get().organization()));
     } catch (IllegalArgumentException e) {
       // The cause stays at the site, as it describes a record. The publisher reports it there.
       throw createError(Status.FAILED_PRECONDITION, "The replica has other standby settings");

@@ -11,10 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.config.NodeDescriptor;
-import org.ruvale.config.Role;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.ControlException;
 import org.ruvale.controlclient.NetworkState;
@@ -32,8 +29,6 @@ import org.ruvale.wire.SitePeerServiceGrpc;
 import org.ruvale.wire.SiteSettingsRequest;
 import org.ruvale.wire.StandbyColumn;
 import org.ruvale.wire.StandbyState;
-import org.ruvale.wire.StandbyStoreRequest;
-import org.ruvale.wire.StandbyStoreServiceGrpc;
 
 /**
  * Keeps the site's standby register: it opts in or out as the settings say, has the workers store
@@ -51,21 +46,13 @@ public final class StandbyPublisher {
   private final ControlClient control;
   private final LogFollower follower;
   private final Supplier<Map<String, Channel>> peers;
-  private @Nullable List<StandbyColumn> appliedColumns;
+  private @Nullable String appliedLayoutId;
   private long checkedRowCount;
 
   /** The site's row count while it keeps the shares of release 0.3.0, and otherwise -1. */
   private long retainedRowCount = -1;
 
   private volatile boolean started;
-
-  private enum Progress {
-    DURABLE,
-    PENDING,
-    FAILED
-  }
-
-  private record Reply(NodeDescriptor worker, Progress progress, String failure) {}
 
   public StandbyPublisher(
       NodeContext context,
@@ -103,6 +90,15 @@ public final class StandbyPublisher {
             .orElse(List.of()));
   }
 
+  private StandbyLayout getRegisteredLayout() {
+    return createLayout(
+        StandbySites.findState(control.getState(), site).orElse(StandbyState.getDefaultInstance()));
+  }
+
+  private StandbyLayout createLayout(StandbyState state) {
+    return new StandbyLayout(state, context.network().aggregatorOperators());
+  }
+
   /** Waits briefly for new batches and makes them durable. One thread calls this in a loop. */
   public void publishNextBatches() throws IOException, InterruptedException {
     Optional<ColumnStore.Snapshot> snapshot = follower.awaitColumns(0, POLL_INTERVAL);
@@ -125,8 +121,9 @@ public final class StandbyPublisher {
 
   private void applySettings(ColumnStore.Snapshot snapshot) throws IOException {
     try {
-      StandbyLayout layout = settings.createLayout(snapshot);
-      if (layout.getColumns().equals(appliedColumns) || snapshot.rowCount() == retainedRowCount) {
+      StandbyLayout layout = settings.createLayout(snapshot, context.network());
+      if (layout.getId().equals(appliedLayoutId)
+          && (retainedRowCount < 0 || snapshot.rowCount() == retainedRowCount)) {
         return;
       }
       ControlRegister register = control.readRegister(StandbySites.getRegisterKey(site));
@@ -135,15 +132,18 @@ public final class StandbyPublisher {
         started = true;
         checkPeersOptOut();
       }
+      StandbyLayout stored = createLayout(state);
+      boolean isChanged = !stored.getId().equals(layout.getId());
       // The shares of release 0.3.0 have only normalized codes, and serve until the next batch.
       boolean retainsShares =
-          !state.getColumnsList().equals(layout.getColumns())
-              && state.getColumnsList().equals(StandbySettings.listColumnsWithoutSpelling(layout))
+          isChanged
+              && stored.getOperators().equals(layout.getOperators())
+              && stored.getColumns().equals(StandbySettings.listColumnsWithoutSpelling(layout))
               && snapshot.rowCount() <= state.getDurable().getRowCount();
-      if (!retainsShares && !state.getColumnsList().equals(layout.getColumns())) {
+      if (isChanged && !retainsShares) {
         checkedRowCount = 0;
         checkRows(layout, snapshot);
-        state = StandbyState.newBuilder().addAllColumns(layout.getColumns()).build();
+        state = replaceLayout(state, layout);
       }
       // Without columns the value is empty, which deletes the register and so the shares.
       ByteString value =
@@ -151,13 +151,29 @@ public final class StandbyPublisher {
       if (!value.equals(register.getValue())) {
         control.writeRegister(register.getKey(), register.getVersion(), value);
       }
-      appliedColumns = state.getColumnsList();
+      appliedLayoutId = layout.getId();
       retainedRowCount = retainsShares ? snapshot.rowCount() : -1;
       started = true;
     } catch (IllegalArgumentException e) {
       started = true;
       throw e;
     }
+  }
+
+  /** Keeps the durable shares in use until those of {@code layout} are durable too. */
+  private StandbyState replaceLayout(StandbyState state, StandbyLayout layout) {
+    StandbyState serving = StandbySites.getServingState(state);
+    if (createLayout(serving).getId().equals(layout.getId())) {
+      return serving;
+    }
+    boolean isUsable =
+        !layout.getColumns().isEmpty()
+            && serving.getDurable().getRowCount() > 0
+            && serving.getColumns(0).getDiscardedRowCount()
+                == layout.getColumns().getFirst().getDiscardedRowCount();
+    return isUsable
+        ? layout.getDefinition().toBuilder().setPrevious(serving).build()
+        : layout.getDefinition();
   }
 
   /** The default settings of a new replica must not remove the shares that the site has chosen. */
@@ -211,77 +227,27 @@ public final class StandbyPublisher {
     }
     // The new batches can have discarded the earlier rows, which changes the layout.
     applySettings(snapshot.get());
-    StandbyLayout layout = getActiveLayout();
+    StandbyLayout layout = getRegisteredLayout();
     checkRows(layout, snapshot.get());
-    storeRows(
-        StandbyStoreRequest.newBuilder()
-            .setLayoutId(layout.getId())
-            .setWatermark(head.getRowCount())
-            .build());
+    new StandbyUpload(context, layout, () -> getRegisteredLayout().getId().equals(layout.getId()))
+        .storeRows(getDurableRowCount(), head.getRowCount());
     Failpoints.hit("site.standby-stored");
     ControlRegister register = control.readRegister(StandbySites.getRegisterKey(site));
     StandbyState state = StandbySites.parseState(register);
     if (register.getVersion() > 0
-        && state.getColumnsList().equals(layout.getColumns())
+        && createLayout(state).getId().equals(layout.getId())
         && state.getDurable().getBatchCount() < head.getBatchCount()) {
       try {
         control.writeRegister(
             register.getKey(),
             register.getVersion(),
-            state.toBuilder().setDurable(head).build().toByteString());
+            state.toBuilder().setDurable(head).clearPrevious().build().toByteString());
       } catch (ControlException e) {
         // After a conflict, the other replica has written the register.
         if (!e.hasCode(ErrorCode.CONFLICT)) {
           throw e;
         }
       }
-    }
-  }
-
-  /**
-   * Returns once every worker that responds has stored the rows, and at least one of each operator.
-   * A worker that was down later copies them from the site or from other workers.
-   */
-  private void storeRows(StandbyStoreRequest request) throws IOException, InterruptedException {
-    // The other replica can replace the layout meanwhile.
-    while (getActiveLayout().getId().equals(request.getLayoutId())) {
-      List<NodeDescriptor> workers = context.network().getNodes(Role.AGGREGATOR);
-      List<Reply> replies =
-          workers.stream()
-              .gather(
-                  Gatherers.mapConcurrent(workers.size(), worker -> callWorker(worker, request)))
-              .toList();
-      if (Thread.interrupted()) {
-        throw new InterruptedException();
-      }
-      for (String operator : context.network().aggregatorOperators()) {
-        List<Reply> own =
-            replies.stream()
-                .filter(reply -> reply.worker().organization().equals(operator))
-                .toList();
-        if (own.stream().allMatch(reply -> reply.progress() == Progress.FAILED)) {
-          throw new IOException(
-              "No worker of %s stores standby shares: %s"
-                  .formatted(operator, own.stream().map(Reply::failure).toList()));
-        }
-      }
-      if (replies.stream().noneMatch(reply -> reply.progress() == Progress.PENDING)) {
-        return;
-      }
-    }
-    throw new IOException("Another replica has changed the standby settings");
-  }
-
-  private Reply callWorker(NodeDescriptor worker, StandbyStoreRequest request) {
-    try {
-      boolean durable =
-          StandbyStoreServiceGrpc.newBlockingStub(context.channels().getChannel(worker))
-              .withDeadlineAfter(CALL_TIMEOUT)
-              .storeRows(request)
-              .getDurable();
-      return new Reply(worker, durable ? Progress.DURABLE : Progress.PENDING, "");
-    } catch (StatusRuntimeException e) {
-      return new Reply(worker, Progress.FAILED, worker.name() + ": " + e.getStatus().getCode());
     }
   }
 }

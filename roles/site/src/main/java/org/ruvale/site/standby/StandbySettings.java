@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.expression.CodeListCircuit;
+import org.ruvale.config.NetworkConfig;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.schema.CodeRange;
 import org.ruvale.query.schema.DataDictionary;
@@ -14,6 +15,7 @@ import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.sharing.StandbyLayout;
 import org.ruvale.site.columns.ColumnStore;
 import org.ruvale.wire.StandbyColumn;
+import org.ruvale.wire.StandbyState;
 
 /**
  * Whether a site keeps standby shares, and the sizes to which its code lists are padded. The
@@ -52,16 +54,15 @@ public record StandbySettings(
   }
 
   /** Returns the clinical and derived columns, never an identifier; none if not enabled. */
-  StandbyLayout createLayout(ColumnStore.Snapshot snapshot) {
+  StandbyLayout createLayout(ColumnStore.Snapshot snapshot, NetworkConfig network) {
     List<Column> columns =
         enabled() ? ColumnEncoding.listColumns(snapshot.dictionary()) : List.of();
-    StandbyLayout layout =
-        new StandbyLayout(
-            columns.stream()
-                // The principal diagnosis is the first slot of the diagnoses.
-                .filter(column -> !column.equals(ColumnEncoding.PRINCIPAL_DIAGNOSIS))
-                .map(column -> describeColumn(column, snapshot.discardedRowCount()))
-                .toList());
+    var state = StandbyState.newBuilder().addAllOperators(network.getOperators().listActive());
+    columns.stream()
+        // The principal diagnosis is the first slot of the diagnoses.
+        .filter(column -> !column.equals(ColumnEncoding.PRINCIPAL_DIAGNOSIS))
+        .forEach(column -> state.addColumns(describeColumn(column, snapshot.discardedRowCount())));
+    StandbyLayout layout = new StandbyLayout(state.build(), network.aggregatorOperators());
     checkArgument(
         layout.getPlaneCount() <= MAX_PLANE_COUNT,
         "standby shares would take %s bits a record, above %s; lower standby_code_slots",

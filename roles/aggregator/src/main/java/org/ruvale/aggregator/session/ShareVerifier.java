@@ -7,40 +7,24 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import org.ruvale.aggregator.column.ChunkShare;
 import org.ruvale.aggregator.column.RowShareStore;
-import org.ruvale.aggregator.column.ShareRequest;
 import org.ruvale.aggregator.column.SiteContribution;
-import org.ruvale.engine.LeasedChunks;
 import org.ruvale.engine.TripleChannel;
 import org.ruvale.engine.column.Column;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.transport.SessionFailure;
 import org.ruvale.wire.AggregatorFailure;
-import org.ruvale.wire.ControlWatermark;
 
-/** Shares that the sites compute on request, checked against the other holder's. */
-public record LiveContributions(RowShareStore store) {
-  /** Starts {@link RowShareStore#requestContributions} for the columns that this operator holds. */
-  public List<CompletableFuture<SiteContribution>> requestContributions(
-      LeasedChunks leased,
-      List<ControlWatermark> watermarks,
-      List<Column> heldColumns,
-      Runnable checkActive) {
-    return store.requestContributions(
-        new ShareRequest(leased.query().request(), watermarks, heldColumns, checkActive));
-  }
-
+/** Checks a lease's shares against their checksums and against the other holder's. */
+record ShareVerifier(RowShareStore store) {
   /**
    * Checks each share against its site's checksum, also if it was cached. Two shares give the value
    * only if they have the same mask, so their holders also compare the chunk ids.
-   *
-   * @param contributions those of {@code shares} that came from the sites
    */
-  void verifyShares(
-      FetchedShares shares, List<SiteContribution> contributions, TripleChannel channel) {
+  void verifyShares(FetchedShares shares, TripleChannel channel) {
+    List<SiteContribution> contributions = shares.contributions();
     List<Column> heldColumns = shares.heldColumns();
     if (!contributions.stream()
         .flatMap(site -> site.chunksByColumn().stream())
