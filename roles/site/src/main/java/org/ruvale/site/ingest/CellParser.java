@@ -191,7 +191,7 @@ final class CellParser {
   /** Parses the usual forms, for less than the cache misses of a lookup. Others give null. */
   private long findPlainValue(Kind kind, String text, CellType type, int scale) {
     if (kind == Kind.DATE) {
-      LocalDate date = getDateParser(type).findIsoDate(text);
+      LocalDate date = getDateParser(type).findPlainDate(text);
       return date == null ? RowGroup.NULL : date.toEpochDay();
     }
     long number = kind == Kind.NUMBER ? getNumberParser(type).findPlainNumber(text, scale) : -1;

@@ -10,6 +10,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Strings;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.Month;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Rewrites dates as ISO 8601. It never guesses the order of day and month, or a century. */
 public final class DateParser {
   private static final String ISO_SAMPLE = "2001-02-03";
+  private static final int SECONDS_END = "2001-02-03T04:05:06".length();
   private static final List<DateTimeFormatter> UNAMBIGUOUS_FORMATS =
       Stream.of(
               "uuuu-M-d",
@@ -108,6 +110,53 @@ public final class DateParser {
             && day <= Month.of(month).length(Year.isLeap(year))
         ? LocalDate.of(year, month, day)
         : null;
+  }
+
+  /**
+   * As {@link #findIsoDate} for a clinical column, and also for the timestamps of FHIR: {@code
+   * 2025-01-31T23:59:59}, an optional fraction, and an offset. Returns null for any other text.
+   */
+  public @Nullable LocalDate findPlainDate(String text) {
+    if (text.length() <= SECONDS_END) {
+      return findIsoDate(text);
+    }
+    boolean isUtc = text.endsWith("Z");
+    int offsetStart = text.length() - (isUtc ? 1 : "+01:00".length());
+    LocalDate date = findIsoDate(text.substring(0, ISO_SAMPLE.length()));
+    int minuteOfDay = parseMinutes(text, ISO_SAMPLE.length() + 1);
+    long second = NumericText.parseDigits(text, SECONDS_END - 2, SECONDS_END);
+    int offsetMinutes = isUtc ? 0 : parseMinutes(text, offsetStart + 1);
+    boolean isPlain =
+        text.charAt(ISO_SAMPLE.length()) == 'T'
+            && minuteOfDay >= 0
+            && text.charAt(SECONDS_END - 3) == ':'
+            && second >= 0
+            && second < 60
+            && (offsetStart == SECONDS_END
+                || (text.charAt(SECONDS_END) == '.'
+                    && NumericText.parseDigits(text, SECONDS_END + 1, offsetStart) >= 0))
+            && "Z+-".indexOf(text.charAt(offsetStart)) >= (isUtc ? 0 : 1)
+            && offsetMinutes >= 0
+            && offsetMinutes <= ZoneOffset.MAX.getTotalSeconds() / 60;
+    if (date == null || !isPlain || pattern != null) {
+      return null;
+    }
+    if (timeZone == null) {
+      return offsetMinutes == 0 ? null : date;
+    }
+    long utcMinute =
+        minuteOfDay + (text.charAt(offsetStart) == '-' ? 1 : -1) * (long) offsetMinutes;
+    return LocalDate.ofInstant(
+        Instant.ofEpochSecond((date.toEpochDay() * 24 * 60 + utcMinute) * 60 + second), timeZone);
+  }
+
+  /** Returns the minutes of {@code HH:mm} at {@code start}, or -1. */
+  private static int parseMinutes(String text, int start) {
+    int hours = (int) NumericText.parseDigits(text, start, start + 2);
+    int minutes = (int) NumericText.parseDigits(text, start + 3, start + 5);
+    return hours >= 0 && hours < 24 && text.charAt(start + 2) == ':' && minutes >= 0 && minutes < 60
+        ? 60 * hours + minutes
+        : -1;
   }
 
   static void checkPattern(String pattern) {

@@ -77,7 +77,7 @@ public final class NumberParser {
     if (integer < 0
         || fraction < 0
         || fractionLength > scale
-        || fractionLength == 3
+        || (fractionLength == 3 && notations.size() > 1)
         || text.length() + scale > NumericText.MAX_LONG_DIGITS) {
       return -1;
     }

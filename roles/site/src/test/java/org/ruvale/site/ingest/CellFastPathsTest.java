@@ -47,6 +47,37 @@ class CellFastPathsTest {
     assertThat(plainCount).isGreaterThan(2_000);
   }
 
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = {"America/New_York", "Asia/Kolkata", "Pacific/Kiritimati"})
+  void plainTimestampsEqualThoseOfTheGeneralParser(String timeZone) {
+    var parser = new DateParser(null, timeZone);
+    int plainCount = 0;
+    for (int trial = 0; trial < 20_000; trial++) {
+      var text =
+          new StringBuilder(
+              "%d-%02d-%02dT%02d:%02d:%02d"
+                  .formatted(
+                      random.nextInt(1880, 2030),
+                      random.nextInt(1, 13),
+                      random.nextInt(1, 32),
+                      random.nextInt(25),
+                      random.nextInt(61),
+                      random.nextInt(61)));
+      text.append(joinValues(1, "", "", ".829", "."))
+          .append(joinValues(1, "Z", "+00:00", "-03:30", "+14:00", "-19:00", "+01", ""));
+      if (trial % 3 == 0) {
+        text.setCharAt(random.nextInt(text.length()), "0:.-+ZT".charAt(random.nextInt(7)));
+      }
+      LocalDate date = parser.findPlainDate(text.toString());
+      if (date != null) {
+        assertThat(date).as("%s", text).hasToString(parser.convertToIso(text.toString(), false));
+        plainCount++;
+      }
+    }
+    assertThat(plainCount).isGreaterThan(2_000);
+  }
+
   @Test
   void isoDateYieldsToTheSitesOrderOfDayAndMonth() {
     assertThat(new DateParser("dd/MM/yyyy", null).findIsoDate("2024-02-29"))
