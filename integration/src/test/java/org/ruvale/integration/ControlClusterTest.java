@@ -108,8 +108,8 @@ class ControlClusterTest {
         .forEach(
             (roles, names) -> splitWords(names).forEach(name -> expectedCallers.put(name, roles)));
     expectedCallers.put("advance_restore", "admin");
-    expectedCallers.put("get_lease_expiry", "site other-site");
-    expectedCallers.put("get_last_index", "aggregator gateway");
+    expectedCallers.put("report_witness", "admin");
+    expectedCallers.put("get_last_index", "aggregator gateway admin");
     expectedCallers.put("recover_query", "aggregator gateway");
     expectedCallers.put("report_restore", "site other-site shuffler aggregator gateway");
     expectedCallers.put("report_reset", "site other-site shuffler aggregator gateway");

@@ -1,4 +1,11 @@
 package org.ruvale.integration;
+import org.ruvale.cluster.NodeState;
+import org.ruvale.cluster.RestoreProcedure;
+import org.ruvale.controlclient.WitnessFile;
+import java.nio.file.Files;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Order;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +32,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A restore of control after changes of which no worker or gateway has a copy. */
 @Tag("cluster")
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RestoredRestrictionsTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String QUERY = "measure: {type: count}\nepsilon: 1";
@@ -117,10 +125,8 @@ class RestoredRestrictionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no node can tell that every disk is an older copy",
-      withExceptions = AssertionError.class)
-  void debitSurvivesARollbackOfAllDisks() throws Exception {
+  @Order(Integer.MAX_VALUE)
+  void rollbackOfAllDisksHaltsTheNetworkUntilARestoreExhaustsTheBudgets() throws Exception {
     GatewayClient researcher = cluster.createProject("rolled-back", BigDecimal.TEN);
     List<NodeProcess> nodes = cluster.local.getNodes();
     cluster.local.stop(nodes);
@@ -130,13 +136,49 @@ class RestoredRestrictionsTest {
     cluster.local.start(nodes, TIMEOUT, _ -> {});
     researcher.runQuery(QUERY);
 
+    runCommand("project show rolled-back");
+
+    // The members' witnesses are outside their data directories.
+    rollBackDataDirectories(nodes);
+    cluster.local.start(nodes, TIMEOUT, _ -> {});
+    assertHalted(researcher, "control-");
+
+    // Snapshots of whole machines take those back too, but not the administrator's profile.
+    rollBackDataDirectories(nodes);
+    for (NodeProcess member : cluster.local.getNodes(Role.CONTROL)) {
+      Files.delete(member.getDirectory().path().resolve(WitnessFile.DEFAULT_NAME));
+    }
+    cluster.local.start(nodes, TIMEOUT, _ -> {});
+    runCommand("project show rolled-back");
+    assertHalted(researcher, "admin");
+
+    List<NodeProcess> others =
+        nodes.stream().filter(node -> node.getDescriptor().role() != Role.CONTROL).toList();
+    cluster.local.stop(others);
+    runCommand("restore begin");
+    for (NodeProcess node : others) {
+      RestoreProcedure.resetNode(node.getDirectory());
+    }
+    cluster.local.start(others, TIMEOUT, _ -> {});
+    assertThat(cluster.runCommand("restore finish").errorOutput()).contains("debits may be missing");
+    runCommand("restore finish --exhaust-budgets");
+    assertThat(fetchRemainingEpsilon("rolled-back")).isZero();
+    cluster.createProject("restored", BigDecimal.TEN).runQuery(QUERY);
+  }
+
+  private static void rollBackDataDirectories(List<NodeProcess> nodes) throws Exception {
     cluster.local.stop(nodes);
     for (NodeProcess node : nodes) {
       copyDirectory(getCopyDirectory(node), node.getDirectory().getDataDirectory());
     }
-    cluster.local.start(nodes, TIMEOUT, _ -> {});
+  }
 
-    assertThat(researcher.fetchProject().path("epsilon_spent").asInt()).isEqualTo(1);
+  private static void assertHalted(GatewayClient researcher, String witness) throws Exception {
+    var options = new QueryOptions(null, false, Duration.ofSeconds(3));
+    assertThatThrownBy(() -> researcher.runQuery(QUERY, options, _ -> {}))
+        .hasMessageContaining("Control is halted: " + witness);
+    assertThat(NodeState.fetch(cluster.local.getNode("control-1")).toString())
+        .contains("control_history_lost");
   }
 
   private static int fetchRemainingEpsilon(String project) throws Exception {

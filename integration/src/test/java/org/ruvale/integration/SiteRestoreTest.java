@@ -1,4 +1,5 @@
 package org.ruvale.integration;
+import org.ruvale.controlclient.WitnessFile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -97,7 +98,7 @@ class SiteRestoreTest {
         deleteDirectory(getDataDirectory(node).resolve("raft"));
         copyDirectory(controlBackup, getDataDirectory(node).resolve("raft"));
       }
-      cluster.local.start(members, TIMEOUT, _ -> {});
+      startWithoutWitnesses(cluster);
       cluster.startNodes(emptyReplica.getDescriptor().name());
       Profile profile = cluster.local.getProfile();
       var emptyReplicaClient =
@@ -231,7 +232,7 @@ class SiteRestoreTest {
       for (NodeProcess node : Iterables.concat(replicas, unusedReplicas)) {
         deleteDirectory(getDataDirectory(node));
       }
-      cluster.local.start(members, TIMEOUT, _ -> {});
+      startWithoutWitnesses(cluster);
       cluster.local.start(replicas, TIMEOUT, _ -> {});
       String withdrawal = "record_id,deleted\nr1,true\n";
       for (String csv : List.of(withdrawal, "record_id\nr3\n")) {
@@ -289,61 +290,9 @@ class SiteRestoreTest {
   }
 
   @Test
-  void emptyReplicasConfirmNoWithdrawalOnAControlFromBeforeTheirFirstStart() throws Exception {
-    assertThat(
-            uploadToEmptySiteAndControl("site-restore-early", "record_id,deleted\nr1,true\n")
-                .body())
-        .contains("site_history_lost", "the site has no record")
-        .doesNotContain("\"published\"");
-  }
-
-  @Test
-  void emptyReplicasCommitNoBatchOnAControlThatTheShufflersRefuse() throws Exception {
-    try (TestCluster cluster = startAndLoseSiteAndControl("site-restore-refused")) {
-      List<NodeProcess> replicas = listReplicas(cluster, SITE);
-      for (NodeProcess node : Iterables.concat(cluster.local.getNodes(Role.SHUFFLER), replicas)) {
-        node.start();
-      }
-      for (NodeProcess replica : replicas) {
-        TestCluster.waitUntil(
-            "the replica is ready, or waits for a shuffler",
-            TIMEOUT,
-            () -> {
-              NodeState state = NodeState.fetch(replica);
-              return state.isReady() || String.valueOf(state.details()).contains("renew its lease");
-            });
-      }
-      for (NodeProcess shuffler : cluster.local.getNodes(Role.SHUFFLER)) {
-        TestCluster.waitUntil(
-            "the shuffler refuses control's history",
-            TIMEOUT,
-            () -> NodeState.fetch(shuffler).toString().contains("control_history_lost"));
-      }
-      Thread.sleep(Duration.ofSeconds(3));
-
-      HttpResponse<String> response =
-          sendRequest(cluster.local.getProfile(), "POST", "/v1/batches", "record_id\nr2\n");
-      assertThat(response.statusCode()).as(response.body()).isEqualTo(503);
-      for (NodeProcess replica : replicas) {
-        assertThat(getDataDirectory(replica).resolve("segments/site-initialized")).doesNotExist();
-      }
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The site, the shufflers and control then have the disks of a new network",
-      withExceptions = AssertionError.class)
   void emptyReplicasCommitNoBatchOnAControlFromBeforeTheirFirstStart() throws Exception {
-    assertThat(
-            uploadToEmptySiteAndControl("site-restore-early-batch", "record_id\nr2\n").statusCode())
-        .isEqualTo(409);
-  }
-
-  /** The shufflers have empty disks too, and so accept control's backup. */
-  private static HttpResponse<String> uploadToEmptySiteAndControl(String clusterName, String csv)
-      throws Exception {
-    try (TestCluster cluster = startAndLoseSiteAndControl(clusterName)) {
+    try (TestCluster cluster = startAndLoseSiteAndControl("site-restore-early")) {
+      // The shufflers have empty disks too, and so accept control's backup.
       List<NodeProcess> nodes = new ArrayList<>(cluster.local.getNodes(Role.SHUFFLER));
       for (NodeProcess shuffler : nodes) {
         deleteDirectory(getDataDirectory(shuffler));
@@ -351,7 +300,15 @@ class SiteRestoreTest {
       nodes.addAll(listReplicas(cluster, SITE));
       cluster.local.start(nodes, TIMEOUT, _ -> {});
 
-      return sendRequest(cluster.local.getProfile(), "POST", "/v1/batches", csv);
+      for (String csv : List.of("record_id\nr2\n", "record_id,deleted\nr1,true\n")) {
+        HttpResponse<String> response =
+            sendRequest(cluster.local.getProfile(), "POST", "/v1/batches", csv);
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(409);
+        assertThat(response.body()).contains("site_history_lost");
+      }
+      for (NodeProcess replica : listReplicas(cluster, SITE)) {
+        assertThat(getDataDirectory(replica).resolve("segments/site-initialized")).doesNotExist();
+      }
     }
   }
 
@@ -372,12 +329,21 @@ class SiteRestoreTest {
       for (NodeProcess node : nodes) {
         deleteDirectory(getDataDirectory(node));
       }
-      cluster.local.start(cluster.local.getNodes(Role.CONTROL), TIMEOUT, _ -> {});
+      startWithoutWitnesses(cluster);
       return cluster;
     } catch (Exception e) {
       cluster.close();
       throw e;
     }
+  }
+
+  /** Starts control as on new machines, so that only the site can notice the loss. */
+  private static void startWithoutWitnesses(TestCluster cluster) throws Exception {
+    List<NodeProcess> members = cluster.local.getNodes(Role.CONTROL);
+    for (NodeProcess member : members) {
+      Files.deleteIfExists(member.getDirectory().path().resolve(WitnessFile.DEFAULT_NAME));
+    }
+    cluster.local.start(members, TIMEOUT, _ -> {});
   }
 
   private static List<NodeProcess> listReplicas(TestCluster cluster, String site) {

@@ -145,7 +145,11 @@ final class NetworkCommand {
       description = "Show which nodes are ready; needs an administrator's profile.")
   void showStatus(@Mixin ProfileOption profile, @Mixin OutputOption output)
       throws IOException, InterruptedException {
-    try (AdminClient admin = profile.connectAdmin()) {
+    try (AdminClient admin = new AdminClient(profile.readProfile())) {
+      // The status is also of use while control is down.
+      if (admin.getControl().awaitState(_ -> true, Duration.ofSeconds(2)).isPresent()) {
+        admin.renewWitness();
+      }
       output.printDocument(NetworkStatus.fetch(admin));
     }
   }

@@ -83,7 +83,7 @@ final class NodeCommand implements Callable<Integer> {
               paramLabel = "N",
               description = "The first of the node's four ports (default: 7400).")
           int port,
-      @Mixin MixDelayOption mixDelay) {
+      @Mixin MixDelayOption mixDelay) throws IOException {
     String choice = mixDelay.getChoice();
     NodeDescriptor node = new NodeDescriptor(name, role, organization, host, port);
     writeRequest(
@@ -91,6 +91,9 @@ final class NodeCommand implements Callable<Integer> {
         new NodeDirectory(directory)
             .initialize(node, networkFile, organizationKeyFile, null, null)
             .withMixDelay(choice));
+    if (role == Role.SITE && choice != null) {
+      new NodeDirectory(directory).declareNewSite(organization);
+    }
   }
 
   @Command(

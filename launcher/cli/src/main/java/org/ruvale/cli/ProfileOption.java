@@ -1,4 +1,5 @@
 package org.ruvale.cli;
+import org.ruvale.controlclient.WitnessFile;
 
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -38,8 +39,16 @@ final class ProfileOption {
     return SiteClient.create(createHttpClient(), readProfile(), site);
   }
 
+  /** Returns a client that has compared control's log with the profile's witness. */
   AdminClient connectAdmin() throws IOException {
-    return new AdminClient(readProfile());
+    AdminClient admin = new AdminClient(readProfile());
+    try {
+      admin.renewWitness();
+      return admin;
+    } catch (RuntimeException e) {
+      admin.close();
+      throw e;
+    }
   }
 
   /** An exiting JVM waits 0.3 s for a thread in native code, such as the client's selector. */

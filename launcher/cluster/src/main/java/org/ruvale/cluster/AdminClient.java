@@ -1,4 +1,5 @@
 package org.ruvale.cluster;
+import org.ruvale.controlclient.WitnessFile;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -65,6 +66,11 @@ public final class AdminClient implements AutoCloseable {
 
   public ControlClient getControl() {
     return control;
+  }
+
+  /** Compares control's log with the profile's witness, and then advances that. */
+  public void renewWitness() {
+    new WitnessFile(profile.directory().resolve(WitnessFile.DEFAULT_NAME)).renewWitness(control);
   }
 
   public ProjectClient getProjects() {

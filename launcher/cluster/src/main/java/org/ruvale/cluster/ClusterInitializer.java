@@ -53,6 +53,9 @@ final class ClusterInitializer {
       NodeDirectory nodeDirectory = LocalCluster.getNodeDirectory(directory, node.name());
       MembershipRequest request =
           nodeDirectory.initialize(node, networkFile, keyFile, node.host(), collectSettings(node));
+      if (node.role() == Role.SITE) {
+        nodeDirectory.declareNewSite(node.organization());
+      }
       editor.admitNode(request);
       Files.writeString(
           nodeDirectory.getCertificateFile(),

@@ -208,11 +208,6 @@ public final class ControlClient implements AutoCloseable {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
-  /** Returns the end of the shufflers' lease in epoch milliseconds, or 0 if none has held it. */
-  public long readLeaseExpiryMillis() {
-    return executeRequest(createRequest().setGetLeaseExpiry(EMPTY)).getLease().getExpiresAtMillis();
-  }
-
   /**
    * Publishes {@code epoch} and applies {@code registerWrites} atomically. Fails with {@code
    * FENCED} for an old {@code leaseToken}, and {@code CONFLICT} unless the number is the next one.

@@ -144,7 +144,7 @@ public final class LedgerJournal implements AutoCloseable {
     }
     if (state.latestEpoch().getNumber() > journaledEpoch) {
       journaledEpoch = state.latestEpoch().getNumber();
-      appendEntry(LedgerJournalEntry.newBuilder().setPublishedEpoch(journaledEpoch));
+      appendEntry(LedgerJournalEntry.newBuilder().setPublishedEpoch(journaledEpoch).setPublishedAtMillis(state.latestEpoch().getPublishedAtMillis()));
     }
   }
 

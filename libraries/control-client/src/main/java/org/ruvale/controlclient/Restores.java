@@ -59,7 +59,7 @@ public final class Restores {
   }
 
   /**
-   * Returns whether other nodes followed the lost history for longer than {@code worker}. It has
+   * Returns whether other nodes or witnesses followed the lost history for longer than {@code worker}. It has
    * then stopped early, or its disk is an older copy; only its operator knows which. The same holds
    * if no node has seen a lost entry: either the backup lacks nothing, or every disk is new or old.
    */
@@ -70,7 +70,8 @@ public final class Restores {
     long lastIndex =
         restore.getLostIndexesOrDefault(
             worker, knownIndex <= restore.getBackupIndex() ? knownIndex : 0);
-    return (endIndex == 0 || lastIndex + MAX_POSITION_LAG < endIndex)
+    return (endIndex == 0
+            || lastIndex + MAX_POSITION_LAG < Math.max(endIndex, restore.getWitnessedIndex()))
         && !restore.getConfirmedWorkersList().contains(worker);
   }
 

@@ -21,4 +21,7 @@ public record NodeConfig(
     String organizationKey,
     @Nullable String listenHost,
     @Nullable String monitoringHost,
-    @Nullable JsonNode settings) {}
+    @Nullable JsonNode settings) {
+  /** The empty file in a replica's data directory that permits its site's first start. */
+  public static final String NEW_SITE_FILE = "new-site";
+}

@@ -1,4 +1,10 @@
 package org.ruvale.control;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.controlclient.Restores;
+import org.ruvale.controlclient.WitnessFile;
+import org.ruvale.wire.ControlForwardedRequest;
+import org.ruvale.wire.ControlWitness;
+import java.io.IOException;
 
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
@@ -57,9 +63,10 @@ public final class ControlNode implements RoleServer {
   private final RaftMember member;
   private final InstantSource systemClock;
   private final MedianClock clock;
+  private final MemberWitness witness;
   private final ScheduledExecutorService expirer =
       Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().daemon().name("control-expiry").factory());
+          3, Thread.ofPlatform().daemon().name("control-expiry").factory());
 
   public ControlNode(NodeContext context) {
     this(context, context.clock());
@@ -76,10 +83,19 @@ public final class ControlNode implements RoleServer {
             state,
             (peer, request) -> new PeerClient(context, peer).requestReport(request),
             peer -> new PeerClient(context, peer));
+    String witnessFile = context.getSettings(MemberWitness.Settings.DEFAULT).witnessFile();
+    witness =
+        new MemberWitness(
+            new WitnessFile(context.resolvePath(witnessFile)), state, clock, this::reportWitness);
   }
 
   @Override
-  public void start() {
+  public void start() throws IOException {
+    witness.loadWitness();
+    context.addNonBlockingCheck("witness_failed", witness::isFailing);
+    context.addNonBlockingCheck(
+        ErrorCode.CONTROL_HISTORY_LOST.getText(),
+        () -> !Restores.getRestore(state.getView().network()).getRollbackWitness().isEmpty());
     var clientService =
         new ControlRpcService(
             member,
@@ -113,6 +129,9 @@ public final class ControlNode implements RoleServer {
             0,
             interval / 4,
             TimeUnit.MILLISECONDS);
+    var _ =
+        expirer.scheduleWithFixedDelay(
+            Loops.continueOnFailure(this::renewWitness), 0, interval / 4, TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -138,6 +157,11 @@ public final class ControlNode implements RoleServer {
 
   /** Adds the clock and configuration, on which members may differ, to a command. */
   private ControlLogEntry createEntry(Principal caller, ControlRequest request) {
+    if (!request.hasReportWitness() && member.isLeader() && witness.hasUnreportedLoss()) {
+      throw Status.UNAVAILABLE
+          .withDescription("The leader's witness has an entry that its log lacks")
+          .asRuntimeException();
+    }
     OptionalLong majorityTimeMillis = clock.findMajorityTimeMillis();
     if (majorityTimeMillis.isEmpty() && TIMED_COMMANDS.contains(request.getOperationCase())) {
       throw Status.UNAVAILABLE
@@ -201,6 +225,28 @@ public final class ControlNode implements RoleServer {
     } catch (RuntimeException e) {
       LOG.warn("Cannot expire reservations and epochs: {}", e.toString());
     }
+  }
+
+  /** The witness has control's time, so that a member's wrong clock cannot halt the network. */
+  private void renewWitness() {
+    if ((member.isReady() || member.isLeader()) && clock.findMajorityTimeMillis().isPresent()) {
+      witness.renewWitness();
+    }
+  }
+
+  private void reportWitness(ControlWitness lost) throws IOException {
+    ControlLogEntry entry = createOwnEntry(ControlRequest.newBuilder().setReportWitness(lost));
+    Optional<String> leader = member.findOtherLeader();
+    if (leader.isEmpty()) {
+      member.submitCommand(entry).orTimeout(5, TimeUnit.SECONDS).join();
+      return;
+    }
+    new PeerClient(context, leader.get())
+        .forwardRequest(
+            ControlForwardedRequest.newBuilder()
+                .setCallerSubject(context.principal().toSubject().getName())
+                .setRequest(entry.getRequest())
+                .build());
   }
 
   private void recordNetworkOrder() {

@@ -196,7 +196,7 @@ final class ControlRpcService extends ControlServiceGrpc.ControlServiceImplBase 
         .thenApplyAsync(
             _ -> {
               ControlResponse response = state.executeRead(request);
-              if (request.hasListOpenQueries()) {
+              if (request.hasListOpenQueries() || request.hasGetLastIndex()) {
                 return response.toBuilder().setTimeMillis(clock.millis()).build();
               }
               if (!request.hasGetState() || response.hasError()) {

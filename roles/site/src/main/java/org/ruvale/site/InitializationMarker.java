@@ -14,12 +14,14 @@ import org.ruvale.error.ErrorCode;
 import org.ruvale.file.AtomicFiles;
 
 /**
- * Distinguishes a new site from one that has lost all its disks. Both have empty directories, and a
- * backup of control can have no batch of either. The site's first start writes a file in {@code
- * segments/} and then a register. A later replica gets the file from a peer or from a backup.
+ * Distinguishes a new site from one that has lost all its disks, of which a backup of control can
+ * have no batch either. Only the set-up of a new site creates the file {@code new-site}. The first
+ * start exchanges it for a file in {@code segments/}, and then writes a register. A later replica
+ * gets that file from a peer or from a backup.
  */
 final class InitializationMarker {
   private final Path file;
+  private final Path newSiteFile;
   private final String registerKey;
   private final String replica;
   private final ControlClient control;
@@ -28,11 +30,11 @@ final class InitializationMarker {
   private volatile boolean isPresent;
 
   private volatile boolean hasChecked;
-  private OptionalLong firstLeaseExpiryMillis = OptionalLong.empty();
 
   InitializationMarker(
       SiteDirectory directory, String site, String replica, ControlClient control) {
     file = directory.getInitializationMarkerFile();
+    newSiteFile = directory.getNewSiteFile();
     registerKey = "site/" + site + "/initialized";
     this.replica = replica;
     this.control = control;
@@ -62,6 +64,9 @@ final class InitializationMarker {
       AtomicFiles.write(file, new byte[0]);
       isPresent = true;
     }
+    if (Files.deleteIfExists(newSiteFile)) {
+      AtomicFiles.syncParent(newSiteFile);
+    }
     if (control.getState().findRegister(registerKey).isEmpty()) {
       try {
         control.writeRegister(registerKey, 0, ByteString.copyFromUtf8("1"));
@@ -75,24 +80,15 @@ final class InitializationMarker {
   }
 
   private void checkSiteIsNewOrConfirmed(BooleanSupplier confirmHistory) throws IOException {
-    // A shuffler also renews after `restore reset`, so the restore's state must be read later.
-    long leaseExpiryMillis = control.readLeaseExpiryMillis();
-    if (firstLeaseExpiryMillis.isEmpty()) {
-      firstLeaseExpiryMillis = OptionalLong.of(leaseExpiryMillis);
-    }
     NetworkState state = control.readState();
     // During a restore, the register can be among the lost entries.
-    if (state.findRegister(registerKey).isPresent()
-        || Restores.awaitsReport(Restores.getRestore(state), replica)) {
-      if (!confirmHistory.getAsBoolean()) {
-        hasChecked = true;
-        throw new IOException(describeAbsence());
-      }
-    } else if (leaseExpiryMillis == firstLeaseExpiryMillis.getAsLong()) {
-      // A shuffler that has seen later entries than a backup of control renews no lease on it.
-      throw new IOException(
-          "The site's first start waits for a shuffler to renew its lease, which shows that control"
-              + " is no backup. If the site had records, restore segments/ and restart");
+    boolean isNew =
+        Files.exists(newSiteFile)
+            && state.findRegister(registerKey).isEmpty()
+            && !Restores.awaitsReport(Restores.getRestore(state), replica);
+    if (!isNew && !confirmHistory.getAsBoolean()) {
+      hasChecked = true;
+      throw new IOException(describeAbsence());
     }
   }
 

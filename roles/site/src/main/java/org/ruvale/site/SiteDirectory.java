@@ -1,4 +1,5 @@
 package org.ruvale.site;
+import org.ruvale.config.NodeConfig;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -147,6 +148,11 @@ public record SiteDirectory(Path root) {
   /** Returns the empty file that exists until restored segments have been checked. */
   public Path getRestoreMarkerFile() {
     return root.resolve("segments-restored");
+  }
+
+  /** Returns the empty file with which the set-up permits the site's first start. */
+  public Path getNewSiteFile() {
+    return getSegmentDirectory().resolveSibling(NodeConfig.NEW_SITE_FILE);
   }
 
   /** Returns the empty file of {@link InitializationMarker}. */

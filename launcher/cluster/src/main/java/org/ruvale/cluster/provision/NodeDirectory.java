@@ -1,4 +1,5 @@
 package org.ruvale.cluster.provision;
+import org.ruvale.security.SecretFiles;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -59,6 +60,19 @@ public record NodeDirectory(Path path) {
             monitoringHost,
             settings));
     return request;
+  }
+
+  /**
+   * States that this replica's site has never had records, unless the node's description already
+   * lists the site. Without that, an empty data directory counts as a lost one.
+   */
+  public void declareNewSite(String site) throws IOException {
+    Path networkFile = path.resolve(readConfig().network());
+    if (Files.notExists(networkFile)
+        || !ConfigFiles.read(networkFile, NetworkConfig.class).sites().contains(site)) {
+      SecretFiles.createDirectory(getDataDirectory());
+      AtomicFiles.write(getDataDirectory().resolve(NodeConfig.NEW_SITE_FILE), new byte[0]);
+    }
   }
 
   /** Creates the node's next private key beside the current one, and returns the request for it. */

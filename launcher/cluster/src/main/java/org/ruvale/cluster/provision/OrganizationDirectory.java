@@ -65,11 +65,15 @@ public record OrganizationDirectory(Path path) {
     return writePendingRequests();
   }
 
-  /** Writes the mix delay {@code choice} into the requests of replicas without a certificate. */
+  /** Writes a new site's mix delay into the requests of replicas without a certificate. */
   public Path chooseMixDelay(String choice) throws IOException {
     for (Path directory : listUncertifiedDirectories()) {
       Path file = directory.resolve(REQUEST_FILE);
-      ConfigFiles.write(file, ConfigFiles.read(file, MembershipRequest.class).withMixDelay(choice));
+      MembershipRequest request = ConfigFiles.read(file, MembershipRequest.class);
+      ConfigFiles.write(file, request.withMixDelay(choice));
+      if (request.role() == Role.SITE) {
+        new NodeDirectory(directory).declareNewSite(request.organization());
+      }
     }
     return writePendingRequests();
   }

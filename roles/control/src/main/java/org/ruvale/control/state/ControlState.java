@@ -177,6 +177,11 @@ public final class ControlState implements AutoCloseable {
     return finishResponse(transaction, request, response);
   }
 
+  /** Returns whether the applied history has the command at {@code position}. */
+  public synchronized boolean containsPosition(ControlPosition position) {
+    return position.getIndex() <= getLastIndex(beginTransaction(), position.getProposer());
+  }
+
   /** Returns whether the {@code expire} command in {@code entry} would change the state. */
   public synchronized boolean hasExpiredEntries(ControlLogEntry entry) {
     return new Ledger(beginTransaction()).expireEntries(entry)

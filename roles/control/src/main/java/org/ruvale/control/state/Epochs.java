@@ -43,7 +43,7 @@ record Epochs(Transaction transaction) {
     return getIndex().getLatestEpoch().getNumber();
   }
 
-  ControlEpoch publishEpoch(ControlEpoch proposal, long timeMillis) {
+  ControlEpoch publishEpoch(ControlEpoch proposal, ControlLogEntry entry) {
     Checks.checkSize("layout", proposal.getLayout().size(), MAX_LAYOUT_BYTES);
     ControlUpdate index = getIndex();
     ControlEpoch previous = index.getLatestEpoch();
@@ -55,9 +55,18 @@ record Epochs(Transaction transaction) {
         previous.getNumber());
     long minNumber = new Restore(transaction).getMinEpochNumber();
     if (proposal.getNumber() < minNumber) {
-      // Recovered results name the skipped numbers. The retention window has no gap.
+      // Recovered results name the skipped numbers.
       proposal = proposal.toBuilder().setNumber(minNumber).build();
-      transaction.putMessage(WINDOW_START_KEY, UInt64Value.of(minNumber));
+      if (entry.getFormatVersion() < Restore.FIRST_WITNESS_FORMAT_VERSION
+          || previous.getNumber() == 0) {
+        transaction.putMessage(WINDOW_START_KEY, UInt64Value.of(minNumber));
+      } else {
+        // Shufflers have deleted the files one retention after the lost successor's publication.
+        long lostMillis = new Restore(transaction).getLostEpochTimeMillis();
+        transaction.putMessage(
+            formatReplacedKey(previous.getNumber()),
+            UInt64Value.of(Math.max(lostMillis, previous.getPublishedAtMillis())));
+      }
     }
     for (ControlWatermark before : previous.getWatermarksList()) {
       long batchCount = NetworkState.getWatermark(proposal, before.getSite()).getBatchCount();
@@ -99,7 +108,7 @@ record Epochs(Transaction transaction) {
     }
     builder.setLayoutDigest(ControlDigests.hashLayout(proposal.getLayout()));
     builder.setContentDigest(ControlDigests.hashEpochContent(builder.build()));
-    ControlEpoch epoch = builder.setPublishedAtMillis(timeMillis).build();
+    ControlEpoch epoch = builder.setPublishedAtMillis(entry.getTimeMillis()).build();
     transaction.putMessage(formatKey(epoch.getNumber()), epoch);
     removeExpiredEpochs();
     putIndex(index.toBuilder().setLatestEpoch(epoch).addRetainedEpochs(epoch.getNumber()).build());
@@ -117,8 +126,8 @@ record Epochs(Transaction transaction) {
 
   /** Returns the number and publication time of each epoch in the retention window. */
   List<ControlEpoch> listAdmissibleEpochs() {
-    return LongStream.rangeClosed(getWindowStart(), getLatestNumber())
-        .mapToObj(number ->
+    return listWindow().stream()
+        .map(number ->
             ControlEpoch.newBuilder()
                 .setNumber(number)
                 .setPublishedAtMillis(getEpoch(number).getPublishedAtMillis())
@@ -145,6 +154,30 @@ record Epochs(Transaction transaction) {
         number,
         getWindowStart(),
         latest);
+    Checks.checkState(
+        number == latest || getIndex().getRetainedEpochsList().contains(number),
+        ErrorCode.EPOCH_EXPIRED,
+        "Epoch %d was lost in a restore of control; the newest is %d",
+        number,
+        latest);
+  }
+
+  /** Returns the numbers in the retention window, ascending. It lacks those of lost epochs. */
+  private List<Long> listWindow() {
+    long start = getWindowStart();
+    return getIndex().getRetainedEpochsList().stream().filter(number -> number >= start).toList();
+  }
+
+  /** Returns when the successor of epoch {@code number} was published, or earlier if it is lost. */
+  private long getReplacedTimeMillis(long number) {
+    return transaction
+        .findMessage(formatReplacedKey(number), UInt64Value.parser())
+        .map(UInt64Value::getValue)
+        .orElseGet(() -> getEpoch(number + 1).getPublishedAtMillis());
+  }
+
+  private static String formatReplacedKey(long number) {
+    return "epoch-replaced/" + Transaction.formatAscending(number);
   }
 
   /** Moves the retention window, deletes unpinned epochs before it, and reports any change. */
@@ -157,11 +190,14 @@ record Epochs(Transaction transaction) {
     long latest = index.getLatestEpoch().getNumber();
     long oldStart = getWindowStart();
     long start = oldStart;
-    while (start < latest
-        && (latest - start >= entry.getMaxRetainedEpochs()
-            || entry.getTimeMillis() - getEpoch(start + 1).getPublishedAtMillis()
-                >= entry.getEpochRetentionMillis())) {
-      start++;
+    for (long number : listWindow()) {
+      start = number;
+      if (number == latest
+          || (latest - number < entry.getMaxRetainedEpochs()
+              && entry.getTimeMillis() - getReplacedTimeMillis(number)
+                  < entry.getEpochRetentionMillis())) {
+        break;
+      }
     }
     transaction.putMessage(WINDOW_START_KEY, UInt64Value.of(start));
     ControlUpdate.Builder retained = index.toBuilder().clearRetainedEpochs();

@@ -41,18 +41,21 @@ record Ledger(Transaction transaction, QueryTable queries) {
     this(transaction, new QueryTable(transaction));
   }
 
-  /** Makes {@code gateway} the open query's gateway, unless another has adopted it meanwhile. */
-  ControlQuery adoptQuery(ControlAdoptQuery request, String gateway, long timeMillis) {
+  /** Makes the caller the open query's gateway, unless another has adopted it meanwhile. */
+  ControlQuery adoptQuery(ControlAdoptQuery request, ControlLogEntry entry) {
     ControlQuery query = queries.getQuery(request.getAttempt().getQueryId());
     if (!isOpenAttempt(request.getAttempt(), query)
         || query.getAdoptionCount() != request.getAdoptionCount()) {
       return query;
     }
+    if (entry.getFormatVersion() >= Restore.FIRST_WITNESS_FORMAT_VERSION) {
+      new Restore(transaction).checkAdoptable(query);
+    }
     return queries.putQuery(
         query.toBuilder()
-            .setGateway(gateway)
+            .setGateway(entry.getCallerName())
             .setAdoptionCount(query.getAdoptionCount() + 1)
-            .setAdoptedAtMillis(timeMillis));
+            .setAdoptedAtMillis(entry.getTimeMillis()));
   }
 
   /** Debits the attempt's reservation. A query that is debited already is returned unchanged. */

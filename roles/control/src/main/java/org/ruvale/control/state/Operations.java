@@ -50,7 +50,7 @@ record Operations(Transaction transaction) {
         ControlPublishEpoch publish = request.getPublishEpoch();
         lease.checkToken(caller, publish.getLeaseToken());
         yield response
-            .addEpochs(new Epochs(transaction).publishEpoch(publish.getEpoch(), time))
+            .addEpochs(new Epochs(transaction).publishEpoch(publish.getEpoch(), entry))
             .addAllRegisters(
                 registers.writeRegisters(
                     publish.getRegisterWritesList(), caller, publish.getLeaseToken(), logIndex));
@@ -80,7 +80,7 @@ record Operations(Transaction transaction) {
       case ADMIT_QUERY ->
           respondWith(
               new Admission(transaction, entry, logIndex).admitQuery(request.getAdmitQuery()));
-      case ADOPT_QUERY -> respondWith(ledger.adoptQuery(request.getAdoptQuery(), caller, time));
+      case ADOPT_QUERY -> respondWith(ledger.adoptQuery(request.getAdoptQuery(), entry));
       case DEBIT_QUERY -> respondWith(ledger.debitQuery(request.getDebitQuery()));
       case REFUND_QUERY -> respondWith(ledger.refundQuery(request.getRefundQuery(), time));
       case CANCEL_QUERY -> {
@@ -107,6 +107,10 @@ record Operations(Transaction transaction) {
       }
       case REPORT_RESET -> {
         restore.recordReset(request.getReportReset(), caller, logIndex);
+        yield response;
+      }
+      case REPORT_WITNESS -> {
+        restore.recordWitness(request.getReportWitness(), caller, logIndex);
         yield response;
       }
       case EXPIRE -> {
@@ -137,9 +141,6 @@ record Operations(Transaction transaction) {
         batches.findBatch(find.getSite(), find.getIdempotencyKey()).ifPresent(response::addBatches);
         yield response;
       }
-      case GET_LEASE_EXPIRY ->
-          response.setLease(
-              new LinkageLease(transaction).getLease().toBuilder().clearHolder().clearToken());
       case GET_EPOCH -> response.addEpochs(new Epochs(transaction).getEpoch(request.getGetEpoch()));
       case LIST_EPOCHS -> response.addAllEpochs(new Epochs(transaction).listAdmissibleEpochs());
       case GET_REGISTER ->

@@ -31,7 +31,7 @@ public final class Permissions {
 
   public static boolean isAllowed(Principal caller, ControlRequest request) {
     Role role = caller.role();
-    if (role == Role.LINKER || role == Role.CONTROL) {
+    if (role == Role.LINKER || (role == Role.CONTROL && !request.hasReportWitness())) {
       return false;
     }
     return switch (request.getOperationCase()) {
@@ -43,7 +43,6 @@ public final class Permissions {
               || role == Role.AGGREGATOR
               || isReplicaOf(caller, request.getListBatches().getSite());
       case ACQUIRE_LEASE -> role == Role.SHUFFLER;
-      case GET_LEASE_EXPIRY -> role == Role.SITE;
       case PUBLISH_EPOCH ->
           role == Role.SHUFFLER
               && mayWriteRegisters(caller, request.getPublishEpoch().getRegisterWritesList());
@@ -71,7 +70,8 @@ public final class Permissions {
       case CANCEL_QUERY, LIST_OPEN_QUERIES -> role == Role.GATEWAY || role == Role.ADMIN;
       case GET_QUERY -> role != Role.SHUFFLER;
       case ADVANCE_RESTORE -> role == Role.ADMIN;
-      case GET_LAST_INDEX -> role == Role.AGGREGATOR || role == Role.GATEWAY;
+      case REPORT_WITNESS -> role == Role.CONTROL || role == Role.ADMIN;
+      case GET_LAST_INDEX -> role == Role.AGGREGATOR || role == Role.GATEWAY || role == Role.ADMIN;
       case RECOVER_QUERY ->
           role == Role.GATEWAY
               || (role == Role.AGGREGATOR && request.getRecoverQuery().getResult().isEmpty())

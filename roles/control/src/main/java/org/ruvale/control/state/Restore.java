@@ -1,4 +1,6 @@
 package org.ruvale.control.state;
+import org.ruvale.wire.ControlRequest.OperationCase;
+import org.ruvale.wire.ControlWitness;
 
 import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_ENDED;
 import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
@@ -36,15 +38,86 @@ import org.ruvale.wire.LedgerJournalEntry;
  */
 record Restore(Transaction transaction) {
 
+  /** Entries of earlier formats adopt any query, and end the retention window at lost epochs. */
+  static final int FIRST_WITNESS_FORMAT_VERSION = 4;
+
+  /** The commands that spend a budget, or extend the batches or epochs. */
+  private static final Set<OperationCase> HALTED_COMMANDS =
+      Set.of(
+          OperationCase.ADMIT_QUERY,
+          OperationCase.ADOPT_QUERY,
+          OperationCase.DEBIT_QUERY,
+          OperationCase.COMMIT_BATCH,
+          OperationCase.ACQUIRE_LEASE,
+          OperationCase.PUBLISH_EPOCH);
+
   /** Refuses a request that could spend a lost debit again, or reuse a lost epoch's number. */
   void checkAllowed(ControlRequest request) {
+    if (!HALTED_COMMANDS.contains(request.getOperationCase())) {
+      return;
+    }
+    ControlRestore restore = getRestore();
+    Checks.checkState(
+        restore.getRollbackWitness().isEmpty(),
+        ErrorCode.UNAVAILABLE,
+        "Control is halted: %s has witnessed log entry %d, which control has lost. An administrator must restore control; see docs/guides/restore.md",
+        restore.getRollbackWitness(),
+        restore.getWitnessedIndex());
     if (request.hasAdmitQuery() || request.hasAcquireLease()) {
-      Phase phase = getRestore().getPhase();
+      Phase phase = restore.getPhase();
       Checks.checkState(
           phase == Phase.FINISHED || (phase == Phase.PUBLISHING && request.hasAcquireLease()),
           ErrorCode.UNAVAILABLE,
           "Control is being restored from a backup");
     }
+  }
+
+  /**
+   * Halts the network if this history lacks the position of {@code witness}, unless a restore has
+   * begun since then.
+   */
+  void recordWitness(ControlWitness witness, String caller, long logIndex) {
+    ControlPosition seen = witness.getPosition();
+    if (seen.getIndex() <= ControlState.getLastIndex(transaction, seen.getProposer())) {
+      return;
+    }
+    ControlRestore restore = getRestore();
+    ControlRestore.Builder next =
+        restore.toBuilder()
+            .setWitnessedIndex(Math.max(getOpenWitnessedIndex(restore), seen.getIndex()));
+    if (witness.getTimeMillis() > restore.getBeginTimeMillis()) {
+      putRestore(next.setRollbackWitness(caller), logIndex);
+    } else if (restore.getPhase() == Phase.COLLECTING) {
+      putRestore(next, logIndex);
+    }
+  }
+
+  /** Returns the witnessed index, or 0 if a finished restore has accounted for it. */
+  private static long getOpenWitnessedIndex(ControlRestore restore) {
+    return restore.getPhase() == Phase.FINISHED && restore.getRollbackWitness().isEmpty()
+        ? 0
+        : restore.getWitnessedIndex();
+  }
+
+  /**
+   * Refuses to resume a query from before a restore while a site's denial may be lost. The query
+   * stays open, and so keeps its epoch. A denial that has been recovered refuses it too.
+   */
+  void checkAdoptable(ControlQuery query) {
+    ControlRestore restore = getRestore();
+    if (query.getAttempt() < restore.getBeginIndex()) {
+      Checks.checkState(
+          restore.getPhase() != Phase.COLLECTING,
+          ErrorCode.UNAVAILABLE,
+          "Control is being restored from a backup");
+      checkSitesRecovered(new Epochs(transaction).getEpoch(query.getEpoch()), query.getSitesList());
+      new Registers(transaction).checkSitePolicies(query.getProject(), query.getSitesList());
+    }
+  }
+
+  /** Returns when the lost successor of the backup's newest epoch was published, or 0. */
+  long getLostEpochTimeMillis() {
+    return getRestore().getLostEpochTimeMillis();
   }
 
   /** Returns whether a node may still report a pin that the backup lacks. */
@@ -74,6 +147,8 @@ record Restore(Transaction transaction) {
             ControlRestore.newBuilder()
                 .setPhase(Phase.COLLECTING)
                 .setBeginIndex(logIndex)
+                .setBeginTimeMillis(entry.getTimeMillis())
+                .setWitnessedIndex(getOpenWitnessedIndex(restore))
                 .setBackupEpoch(new Epochs(transaction).getLatestNumber())
                 .setHighestEpoch(restore.getHighestEpoch())
                 // A node proves these only once, and a later backup contains the earlier one.
@@ -164,7 +239,11 @@ record Restore(Transaction transaction) {
     }
     if (recovered.getPublishedEpoch() > 0) {
       long highestEpoch = Math.max(restore.getHighestEpoch(), recovered.getPublishedEpoch());
-      putRestore(restore.toBuilder().setHighestEpoch(highestEpoch), logIndex);
+      ControlRestore.Builder next = restore.toBuilder().setHighestEpoch(highestEpoch);
+      if (recovered.getPublishedEpoch() == restore.getBackupEpoch() + 1) {
+        next.setLostEpochTimeMillis(recovered.getPublishedAtMillis());
+      }
+      putRestore(next, logIndex);
       return;
     }
     ControlRestore.Builder next = restore.toBuilder();

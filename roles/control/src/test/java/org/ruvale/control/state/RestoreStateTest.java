@@ -1,4 +1,7 @@
 package org.ruvale.control.state;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlEmpty;
+import org.ruvale.wire.ControlWitness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.control.state.StateTestDriver.assertRefused;
@@ -444,10 +447,6 @@ class RestoreStateTest {
     assertThat(getProject().getSpent()).isEqualTo(spent);
   }
 
-  @ExpectedToFail(
-      value =
-          "Adoption does not check whether a restore has skipped a replica of the query's sites",
-      withExceptions = AssertionError.class)
   @Test
   void openPaidQueryIsNotAdoptedWhileASkippedReplicaMayHaveADenial() {
     driver.commitBatch("south", 0, "in-backup");
@@ -467,11 +466,14 @@ class RestoreStateTest {
     var adopt = createRequest().setAdoptQuery(ControlAdoptQuery.newBuilder().setAttempt(attempt));
 
     assertRefused(ErrorCode.SITE_UNAVAILABLE, () -> driver.executeRequest("gateway-2", adopt));
+
+    driver.executeRequest(
+        "south-1", createRequest().setReportRestore(ControlRestoreReport.getDefaultInstance()));
+    adopt.setRequestId(createRequest().getRequestId());
+    assertThat(driver.executeRequest("gateway-2", adopt).getQueries(0).getGateway())
+        .isEqualTo("gateway-2");
   }
 
-  @ExpectedToFail(
-      value = "The retention window starts after the numbers of lost epochs",
-      withExceptions = AssertionError.class)
   @Test
   void epochOfTheBackupIsRetainedAfterARestoreThatLostALaterOne() {
     advancePhase(Phase.COLLECTING, false);
@@ -796,6 +798,65 @@ class RestoreStateTest {
     assertThat(getProject().getTotal()).isEqualTo(getProject().getSpent());
     driver.executeRequest(createRaise("5").setObservedIndex(driver.logIndex));
     assertThat(getProject().getTotal().getEpsilon()).isEqualTo("5");
+  }
+
+  @Test
+  void epochOfTheBackupExpiresOneRetentionAfterItsLostSuccessor() {
+    long successorMillis = driver.timeMillis + Duration.ofMinutes(30).toMillis();
+    driver.timeMillis += Duration.ofMinutes(70).toMillis();
+    advancePhase(Phase.COLLECTING, false);
+    var lost =
+        LedgerJournalEntry.newBuilder().setPublishedEpoch(2).setPublishedAtMillis(successorMillis);
+    driver.executeRequest(createRequest().setRecoverQuery(lost));
+    finishRestore(false);
+    driver.publishEmptyEpoch();
+
+    driver.expireEntries();
+    assertThat(listAdmissibleEpochs()).containsExactly(1L, 3L);
+    assertThat(admitQuery(createQuery("lost").setEpoch(2)).getRefusal().getCode())
+        .isEqualTo(ErrorCode.EPOCH_EXPIRED.getText());
+    driver.timeMillis = successorMillis + Duration.ofHours(1).toMillis();
+    driver.expireEntries();
+    assertThat(listAdmissibleEpochs()).containsExactly(3L);
+  }
+
+  @Test
+  void witnessOfALostEntryHaltsQueriesBatchesAndEpochsUntilARestoreBegins() {
+    reportWitness(driver.state.getView().position(), driver.timeMillis);
+    assertThat(admitQuery("before").hasRefusal()).isFalse();
+
+    var lost = ControlPosition.newBuilder().setIndex(500).setProposer(driver.proposer).build();
+    long witnessMillis = driver.timeMillis++;
+    reportWitness(lost, witnessMillis);
+    assertRefused(ErrorCode.UNAVAILABLE, () -> admitQuery("halted"));
+    assertRefused(ErrorCode.UNAVAILABLE, () -> driver.commitBatch("south", 0, "halted"));
+    assertRefused(ErrorCode.UNAVAILABLE, () -> driver.acquireLease("shuffler-1"));
+
+    advancePhase(Phase.COLLECTING, false);
+    // This worker has seen later entries than any other node, but far fewer than the witness.
+    reportReset("worker", lost.toBuilder().setIndex(400).build(), ControlPosition.getDefaultInstance());
+    assertThat(Restores.isOutdated(Restores.getRestore(driver.getNetwork()), "worker")).isTrue();
+    finishRestore(false);
+    // A witness that was absent during the restore reports the same loss.
+    reportWitness(lost, witnessMillis);
+    assertThat(admitQuery("after").hasRefusal()).isFalse();
+
+    reportWitness(lost, ++driver.timeMillis);
+    assertRefused(ErrorCode.UNAVAILABLE, () -> admitQuery("halted-again"));
+  }
+
+  private void reportWitness(ControlPosition position, long timeMillis) {
+    var witness = ControlWitness.newBuilder().setPosition(position).setTimeMillis(timeMillis);
+    driver.executeRequest("control-1", createRequest().setReportWitness(witness));
+  }
+
+  private List<Long> listAdmissibleEpochs() {
+    return driver
+        .executeRequest(createRequest().setListEpochs(ControlEmpty.getDefaultInstance()))
+        .getEpochsList()
+        .stream()
+        .map(ControlEpoch::getNumber)
+        .toList();
   }
 
   private static ControlRequest.Builder createRaise(String epsilon) {
