@@ -1,11 +1,4 @@
 package org.ruvale.integration;
-import org.ruvale.cluster.NodeState;
-import org.ruvale.cluster.RestoreProcedure;
-import org.ruvale.controlclient.WitnessFile;
-import java.nio.file.Files;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Order;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,19 +8,26 @@ import static org.ruvale.integration.CommandResult.runSuccessfully;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
+import org.ruvale.cluster.AdminClient;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.cluster.NodeState;
+import org.ruvale.cluster.RestoreProcedure;
 import org.ruvale.config.Role;
+import org.ruvale.controlclient.WitnessFile;
 import tools.jackson.databind.JsonNode;
 
 /** A restore of control after changes of which no worker or gateway has a copy. */
@@ -127,7 +127,7 @@ class RestoredRestrictionsTest {
   @Test
   @Order(Integer.MAX_VALUE)
   void rollbackOfAllDisksHaltsTheNetworkUntilARestoreExhaustsTheBudgets() throws Exception {
-    GatewayClient researcher = cluster.createProject("rolled-back", BigDecimal.TEN);
+    GatewayClient researcher = createProject("rolled-back");
     List<NodeProcess> nodes = cluster.local.getNodes();
     cluster.local.stop(nodes);
     for (NodeProcess node : nodes) {
@@ -160,10 +160,19 @@ class RestoredRestrictionsTest {
       RestoreProcedure.resetNode(node.getDirectory());
     }
     cluster.local.start(others, TIMEOUT, _ -> {});
-    assertThat(cluster.runCommand("restore finish").errorOutput()).contains("debits may be missing");
+    assertThat(cluster.runCommand("restore finish").errorOutput())
+        .contains("debits may be missing");
     runCommand("restore finish --exhaust-budgets");
     assertThat(fetchRemainingEpsilon("rolled-back")).isZero();
-    cluster.createProject("restored", BigDecimal.TEN).runQuery(QUERY);
+    createProject("restored").runQuery(QUERY);
+  }
+
+  /** Uses a new client, since the cluster's own refuses a restored control. */
+  private static GatewayClient createProject(String project) throws Exception {
+    try (AdminClient admin = new AdminClient(cluster.local.getProfile())) {
+      admin.createProject(project, BigDecimal.TEN, new BigDecimal("1e-6"));
+    }
+    return GatewayClient.create(cluster.local.getProfile(), project);
   }
 
   private static void rollBackDataDirectories(List<NodeProcess> nodes) throws Exception {
@@ -178,7 +187,7 @@ class RestoredRestrictionsTest {
     assertThatThrownBy(() -> researcher.runQuery(QUERY, options, _ -> {}))
         .hasMessageContaining("Control is halted: " + witness);
     assertThat(NodeState.fetch(cluster.local.getNode("control-1")).toString())
-        .contains("control_history_lost");
+        .contains("control_halted");
   }
 
   private static int fetchRemainingEpsilon(String project) throws Exception {

@@ -156,6 +156,11 @@ public final class NodeContext {
     health.addCheck(code, NodeHealth.Severity.ERROR, isFailing);
   }
 
+  /** Lists {@code code} under the {@code warnings} of {@code /health} while {@code isFailing}. */
+  public void addWarningCheck(String code, BooleanSupplier isFailing) {
+    health.addCheck(code, NodeHealth.Severity.WARNING, isFailing);
+  }
+
   /** Ends the node's process, because it would compute wrong results with its configuration. */
   public void reportFatalError(ConfigException error) {
     fatalError.complete(error);

@@ -1,14 +1,9 @@
 package org.ruvale.control;
-import org.ruvale.error.ErrorCode;
-import org.ruvale.controlclient.Restores;
-import org.ruvale.controlclient.WitnessFile;
-import org.ruvale.wire.ControlForwardedRequest;
-import org.ruvale.wire.ControlWitness;
-import java.io.IOException;
 
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
@@ -28,15 +23,19 @@ import org.ruvale.control.raft.RaftMember;
 import org.ruvale.control.raft.RaftOptions;
 import org.ruvale.control.state.ControlState;
 import org.ruvale.controlclient.NetworkOrders;
+import org.ruvale.controlclient.Restores;
+import org.ruvale.controlclient.WitnessFile;
 import org.ruvale.node.Loops;
 import org.ruvale.node.NodeContext;
 import org.ruvale.node.RoleServer;
 import org.ruvale.security.Principal;
 import org.ruvale.wire.ControlEmpty;
+import org.ruvale.wire.ControlForwardedRequest;
 import org.ruvale.wire.ControlLogEntry;
 import org.ruvale.wire.ControlRegister;
 import org.ruvale.wire.ControlRequest;
 import org.ruvale.wire.ControlRequest.OperationCase;
+import org.ruvale.wire.ControlWitness;
 import org.ruvale.wire.ControlWriteRegisters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,9 +91,10 @@ public final class ControlNode implements RoleServer {
   @Override
   public void start() throws IOException {
     witness.loadWitness();
-    context.addNonBlockingCheck("witness_failed", witness::isFailing);
-    context.addNonBlockingCheck(
-        ErrorCode.CONTROL_HISTORY_LOST.getText(),
+    context.addWarningCheck("witness_failed", witness::isFailing);
+    // A halted member still serves, since the restore needs it.
+    context.addWarningCheck(
+        "control_halted",
         () -> !Restores.getRestore(state.getView().network()).getRollbackWitness().isEmpty());
     var clientService =
         new ControlRpcService(

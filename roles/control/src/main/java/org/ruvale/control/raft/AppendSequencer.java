@@ -31,12 +31,16 @@ final class AppendSequencer {
     this.server = server;
   }
 
+  RaftServer.Division getDivision() throws IOException {
+    return server.getDivision(RaftOptions.GROUP_ID);
+  }
+
   CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     if (request.getEntriesCount() == 0) {
       return server.appendEntriesAsync(limitCommitIndex(request));
     }
-    RaftServer.Division division = server.getDivision(RaftOptions.GROUP_ID);
+    RaftServer.Division division = getDivision();
     CompletableFuture<AppendEntriesReplyProto> reply;
     // Ratis checks the term under its lock, but changes the log after releasing it.
     synchronized (this) {

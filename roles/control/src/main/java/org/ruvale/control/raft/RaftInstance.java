@@ -1,5 +1,6 @@
 package org.ruvale.control.raft;
 
+import com.google.common.annotations.VisibleForTesting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -125,6 +126,11 @@ final class RaftInstance implements AutoCloseable {
 
   DivisionInfo getInfo() {
     return division.getInfo();
+  }
+
+  @VisibleForTesting
+  RaftServer.Division getDivision() {
+    return division;
   }
 
   SnapshotDownloader getDownloader() {

@@ -165,7 +165,7 @@ public final class RaftMember implements AutoCloseable {
     return Optional.ofNullable(instance).filter(current -> current.getInfo().isAlive());
   }
 
-  private RaftInstance getInstance() throws IOException {
+  RaftInstance getInstance() throws IOException {
     return findInstance()
         .orElseThrow(() -> new IOException(options.name() + " has not loaded its log"));
   }

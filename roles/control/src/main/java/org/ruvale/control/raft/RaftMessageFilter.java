@@ -221,6 +221,9 @@ final class RaftMessageFilter {
           : reply.thenApply(value -> releaseAcknowledgement(append, value));
     }
     if (request instanceof RequestVoteRequestProto vote) {
+      if (vote.getPreVote() && !(target instanceof RaftServer)) {
+        ElectionLock.lockElection(sequencer.getDivision());
+      }
       checkSender(vote.getServerRequest());
       checkAllowed(findFloor().filter(current -> current.allowsVote(vote)).isPresent());
       if (!vote.getPreVote()) {
@@ -256,7 +259,7 @@ final class RaftMessageFilter {
     return reply;
   }
 
-  private static Object invokeMethod(Object target, Method method, Object @Nullable [] arguments)
+  static Object invokeMethod(Object target, Method method, Object @Nullable [] arguments)
       throws Throwable {
     try {
       return method.invoke(target, arguments);
