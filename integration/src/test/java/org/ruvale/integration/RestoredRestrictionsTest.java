@@ -23,8 +23,8 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
 import org.ruvale.cluster.AdminClient;
+import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
-import org.ruvale.cluster.NodeState;
 import org.ruvale.cluster.RestoreProcedure;
 import org.ruvale.config.Role;
 import org.ruvale.controlclient.WitnessFile;
@@ -186,7 +186,7 @@ class RestoredRestrictionsTest {
     var options = new QueryOptions(null, false, Duration.ofSeconds(3));
     assertThatThrownBy(() -> researcher.runQuery(QUERY, options, _ -> {}))
         .hasMessageContaining("Control is halted: " + witness);
-    assertThat(NodeState.fetch(cluster.local.getNode("control-1")).toString())
+    assertThat(NodeMonitor.fetchHealth(cluster.local.getNetwork().getNode("control-1")).toString())
         .contains("control_halted");
   }
 

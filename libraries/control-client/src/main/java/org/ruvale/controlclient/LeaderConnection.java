@@ -40,8 +40,7 @@ final class LeaderConnection {
   /** How often a client that goes through a follower tries all members again. */
   private static final long DIRECT_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
-  private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
   /** Bounds the wait on a connection whose peer lost power; the member is then asked again. */
   private static final long CALL_TIMEOUT_SECONDS = 5;
@@ -58,6 +57,7 @@ final class LeaderConnection {
   private final Supplier<List<String>> members;
   private final Function<String, ? extends Channel> channels;
   private final PositionStore positions;
+  private final ProbePacer pacer = new ProbePacer();
   private volatile @Nullable String leader;
   private volatile boolean historyLost;
   private volatile boolean forwarding;
@@ -141,19 +141,20 @@ final class LeaderConnection {
     for (long now = start; now - deadline < 0; now = System.nanoTime()) {
       if (now - nextRound >= 0 || (pending.isEmpty() && !hedged)) {
         boolean allowsForwarding = wasForwarding || now - start >= FORWARDING_DELAY_NANOS;
-        for (String member : members.get()) {
+        for (String member : pacer.tryStartRound(now) ? members.get() : List.<String>of()) {
           if (pending.add(member)) {
             context.run(() -> sendRequest(member, request, allowsForwarding, replies));
           }
         }
         hedged = true;
-        nextRound = now + Math.clamp((now - start) / 10, MIN_RETRY_NANOS, MAX_RETRY_NANOS);
+        nextRound = now + RETRY_NANOS;
       }
       Reply reply = replies.poll(Math.min(nextRound - now, deadline - now), TimeUnit.NANOSECONDS);
       if (reply == null) {
         continue;
       }
       if (reply.response() != null) {
+        pacer.recordResponse();
         leader = reply.member();
         forwarding = reply.response().getForwarded();
         return reply.response();

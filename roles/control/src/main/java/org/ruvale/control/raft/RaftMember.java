@@ -2,6 +2,7 @@ package org.ruvale.control.raft;
 
 import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.BindException;
@@ -20,6 +21,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.control.state.ControlState;
 import org.ruvale.node.Loops;
@@ -38,7 +40,6 @@ public final class RaftMember implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
-  private static final Duration INITIAL_STALL_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration SCRUB_INTERVAL = Duration.ofHours(1);
 
   /** The JDK, Ratis and RocksDB report these operating system errors only in messages. */
@@ -56,8 +57,7 @@ public final class RaftMember implements AutoCloseable {
   private final CountDownLatch closed = new CountDownLatch(1);
   private volatile @Nullable RaftInstance instance;
   private CompletableFuture<?> membershipChange = CompletableFuture.completedFuture(null);
-  private Duration stallTimeout = INITIAL_STALL_TIMEOUT;
-  private long lastReadyNanos;
+  private final StallTimer stallTimer = new StallTimer(Ticker.systemTicker());
   private long lastScrubNanos = System.nanoTime();
   private @Nullable Throwable corruption;
 
@@ -184,7 +184,7 @@ public final class RaftMember implements AutoCloseable {
       try (state;
           RaftInstance current = startInstance()) {
         instance = current;
-        lastReadyNanos = System.nanoTime();
+        stallTimer.restartTimer();
         Recovery recovery = new Recovery(options, directory, current, transport);
         while (current.getInfo().isAlive() && !awaitClose(POLL_INTERVAL)) {
           current.checkLogWritable();
@@ -214,19 +214,15 @@ public final class RaftMember implements AutoCloseable {
    * timeout doubles, so that a long catch-up finishes.
    */
   private void restartIfStalled(RaftInstance current, Recovery recovery) throws IOException {
-    long now = System.nanoTime();
+    DivisionInfo info = current.getInfo();
     if (current.isReady()) {
-      stallTimeout = INITIAL_STALL_TIMEOUT;
-      lastReadyNanos = now;
+      stallTimer.recordReady();
     } else if (current.findFloor().isEmpty() || current.getDownloader().isRunning()) {
-      lastReadyNanos = now;
-    } else if (now - lastReadyNanos > stallTimeout.toNanos()) {
-      lastReadyNanos = now;
-      if (recovery.canRejoin()) {
-        String message = "Not ready for " + stallTimeout + ": " + getStatusDetails();
-        stallTimeout = stallTimeout.multipliedBy(2);
-        throw new IOException(message);
-      }
+      stallTimer.restartTimer();
+    } else if (stallTimer.hasStalled(info.getCurrentTerm(), info.getLastAppliedIndex())
+        && recovery.canRejoin()) {
+      throw new IOException(
+          "No progress for " + stallTimer.doubleTimeout() + ": " + getStatusDetails());
     }
   }
 
