@@ -99,6 +99,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [How a site knows that a query was admitted](decisions/admission-tickets.md)
 - [The budget ledger](decisions/budget-ledger.md)
 - [Control members with old or empty disks](decisions/control-recovery.md)
+- [Witnesses of a rollback, and the first start of a site](decisions/rollback-witnesses.md)
 - [A restore of control that keeps the promises](decisions/control-restore.md)
 - [Pinning the order of sites and operators](decisions/network-order.md)
 - [Limits of control and gateways](decisions/limits-of-control-and-gateways.md)

@@ -1,6 +1,6 @@
 # An election can store its term at the same time as a vote
 
-**Found by.** Reading the source of Ratis 3.3.0. No run has shown it.
+**Found by.** Reading the source of Ratis 3.3.0. `ElectionLockTest` then showed it: without the fix, a candidate's term rises while another thread holds the server's lock.
 
 **Cause.** `LeaderElection.askForVotes` synchronizes on an adapter of the server, and not on the server (RATIS-2761). So the
 start of an election, which raises the term and stores `raft-meta`, can interleave with a vote request or an append that does the same.
@@ -21,6 +21,11 @@ The second case counts as an old disk, of which five members tolerate two.
 | option | why not |
 |---|---|
 | Ratis 3.3.1 | Its `LeaderElection` is identical. It also stores the first configuration, and refuses to start if the supplied one differs before a configuration entry is applied |
-| Taking the election's lock in `AppendSequencer` | The adapter is private to each election, and is created by Ratis |
+| Taking the election's lock in `AppendSequencer` | The adapter is private to each election, and an election can start between reading it and the call |
+| A patched copy of `LeaderElection` | 600 lines of a library to maintain, and it depends on the order of the class path |
 
-Nothing was changed in the product. Upgrade when a release has the fix.
+**Fix.** An election changes nothing before one of its pre-vote requests has returned, and those pass through `RaftMessageFilter`. There `ElectionLock` replaces the
+adapter, by reflection, with one that raises the term, steps down and becomes the leader under the server's lock, and only if the election is still the current one. That also closes a window that
+the upstream fix leaves: an election thread that pauses after its last check could make a later candidacy the leader. A Ratis without those three fields fails at the first election, in every test.
+
+Remove the class when a release has the fix.

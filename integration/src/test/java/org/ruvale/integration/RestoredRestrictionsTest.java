@@ -136,7 +136,7 @@ class RestoredRestrictionsTest {
     cluster.local.start(nodes, TIMEOUT, _ -> {});
     researcher.runQuery(QUERY);
 
-    runCommand("project show rolled-back");
+    runCommand("project list");
 
     // The members' witnesses are outside their data directories.
     rollBackDataDirectories(nodes);
@@ -149,7 +149,7 @@ class RestoredRestrictionsTest {
       Files.delete(member.getDirectory().path().resolve(WitnessFile.DEFAULT_NAME));
     }
     cluster.local.start(nodes, TIMEOUT, _ -> {});
-    runCommand("project show rolled-back");
+    runCommand("project list");
     assertHalted(researcher, "admin");
 
     List<NodeProcess> others =

@@ -1,5 +1,4 @@
 package org.ruvale.integration;
-import org.ruvale.controlclient.WitnessFile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,7 +21,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.client.HttpsClients;
 import org.ruvale.client.IngestOptions;
 import org.ruvale.client.Profile;
@@ -33,6 +31,7 @@ import org.ruvale.config.Role;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.controlclient.Restores;
+import org.ruvale.controlclient.WitnessFile;
 import org.ruvale.site.SiteDirectory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;

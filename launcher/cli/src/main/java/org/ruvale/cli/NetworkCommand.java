@@ -121,8 +121,13 @@ final class NetworkCommand {
     authority.open().editNetwork(editor -> editor.removeNode(name));
   }
 
-  @Command(name = "retire-operator", description = "Remove the workers of one of four aggregator operators; their certificates are revoked.")
-  void retireOperator(@Mixin AuthorityOption authority, @Parameters(paramLabel = "OPERATOR") String name) throws IOException {
+  @Command(
+      name = "retire-operator",
+      description =
+          "Remove the workers of one of four aggregator operators; their certificates are revoked.")
+  void retireOperator(
+      @Mixin AuthorityOption authority, @Parameters(paramLabel = "OPERATOR") String name)
+      throws IOException {
     authority.open().editNetwork(editor -> editor.retireOperator(name));
   }
 

@@ -83,7 +83,8 @@ final class NodeCommand implements Callable<Integer> {
               paramLabel = "N",
               description = "The first of the node's four ports (default: 7400).")
           int port,
-      @Mixin MixDelayOption mixDelay) throws IOException {
+      @Mixin MixDelayOption mixDelay)
+      throws IOException {
     String choice = mixDelay.getChoice();
     NodeDescriptor node = new NodeDescriptor(name, role, organization, host, port);
     writeRequest(

@@ -1,5 +1,4 @@
 package org.ruvale.cli;
-import org.ruvale.controlclient.WitnessFile;
 
 import java.io.IOException;
 import java.net.http.HttpClient;

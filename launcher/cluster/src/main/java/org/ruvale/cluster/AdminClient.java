@@ -1,5 +1,4 @@
 package org.ruvale.cluster;
-import org.ruvale.controlclient.WitnessFile;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -18,6 +17,7 @@ import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.EpochSchedule;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.controlclient.ProjectClient;
+import org.ruvale.controlclient.WitnessFile;
 import org.ruvale.rpc.RpcChannels;
 import org.ruvale.security.TlsIdentity;
 import org.ruvale.wire.ControlWatermark;

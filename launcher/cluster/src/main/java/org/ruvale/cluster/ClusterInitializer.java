@@ -95,7 +95,9 @@ final class ClusterInitializer {
       List<String> organizations =
           switch (role) {
             case SITE -> options.sites;
-            case AGGREGATOR -> List.of("aggregator-a", "aggregator-b", "aggregator-c", "aggregator-d").subList(0, options.aggregatorOperatorCount);
+            case AGGREGATOR ->
+                List.of("aggregator-a", "aggregator-b", "aggregator-c", "aggregator-d")
+                    .subList(0, options.aggregatorOperatorCount);
             default -> List.of(role.getLabel());
           };
       for (String organization : organizations) {

@@ -144,7 +144,10 @@ public final class LedgerJournal implements AutoCloseable {
     }
     if (state.latestEpoch().getNumber() > journaledEpoch) {
       journaledEpoch = state.latestEpoch().getNumber();
-      appendEntry(LedgerJournalEntry.newBuilder().setPublishedEpoch(journaledEpoch).setPublishedAtMillis(state.latestEpoch().getPublishedAtMillis()));
+      appendEntry(
+          LedgerJournalEntry.newBuilder()
+              .setPublishedEpoch(journaledEpoch)
+              .setPublishedAtMillis(state.latestEpoch().getPublishedAtMillis()));
     }
   }
 

@@ -59,9 +59,10 @@ public final class Restores {
   }
 
   /**
-   * Returns whether other nodes or witnesses followed the lost history for longer than {@code worker}. It has
-   * then stopped early, or its disk is an older copy; only its operator knows which. The same holds
-   * if no node has seen a lost entry: either the backup lacks nothing, or every disk is new or old.
+   * Returns whether other nodes or witnesses followed the lost history for longer than {@code
+   * worker}. It has then stopped early, or its disk is an older copy; only its operator knows
+   * which. The same holds if no node has seen a lost entry: either the backup lacks nothing, or
+   * every disk is new or old.
    */
   public static boolean isOutdated(ControlRestore restore, String worker) {
     long endIndex = restore.getLostIndexesMap().values().stream().reduce(0L, Math::max);

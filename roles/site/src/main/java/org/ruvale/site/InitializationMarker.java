@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.ControlException;

@@ -1,5 +1,4 @@
 package org.ruvale.site;
-import org.ruvale.config.NodeConfig;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -17,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.ruvale.config.NodeConfig;
 import org.ruvale.file.AtomicFiles;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.site.input.Header;

@@ -1,5 +1,4 @@
 package org.ruvale.cluster.provision;
-import org.ruvale.security.SecretFiles;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import org.ruvale.config.NodeDescriptor;
 import org.ruvale.file.AtomicFiles;
 import org.ruvale.security.OrganizationKeys;
 import org.ruvale.security.PemFiles;
+import org.ruvale.security.SecretFiles;
 import tools.jackson.databind.JsonNode;
 
 /** The conventional files of one node: configuration, credentials and data directory. */

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.LongStream;
 import org.ruvale.controlclient.BatchStates;
 import org.ruvale.controlclient.ControlDigests;
 import org.ruvale.controlclient.NetworkState;

@@ -118,7 +118,9 @@ public final class Permissions {
       case SITE ->
           key.startsWith(SITES_PREFIX) || key.startsWith("site/" + caller.organization() + "/");
       case SHUFFLER -> key.startsWith(LINKAGE_PREFIX);
-      case AGGREGATOR -> key.startsWith("aggregators/") || key.startsWith("aggregator/" + caller.organization() + "/");
+      case AGGREGATOR ->
+          key.startsWith("aggregators/")
+              || key.startsWith("aggregator/" + caller.organization() + "/");
       case LINKER, CONTROL, GATEWAY, ADMIN -> false;
     };
   }

@@ -1,6 +1,4 @@
 package org.ruvale.control.state;
-import org.ruvale.wire.ControlRequest.OperationCase;
-import org.ruvale.wire.ControlWitness;
 
 import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_ENDED;
 import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
@@ -24,12 +22,14 @@ import org.ruvale.wire.ControlQuery;
 import org.ruvale.wire.ControlRefundQuery;
 import org.ruvale.wire.ControlRegister;
 import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlRequest.OperationCase;
 import org.ruvale.wire.ControlResetReport;
 import org.ruvale.wire.ControlRestore;
 import org.ruvale.wire.ControlRestore.Phase;
 import org.ruvale.wire.ControlRestoreReport;
 import org.ruvale.wire.ControlStoreResult;
 import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.ControlWitness;
 import org.ruvale.wire.LedgerJournalEntry;
 
 /**

@@ -1,7 +1,4 @@
 package org.ruvale.control.state;
-import org.ruvale.wire.ControlEpoch;
-import org.ruvale.wire.ControlEmpty;
-import org.ruvale.wire.ControlWitness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.control.state.StateTestDriver.assertRefused;
@@ -24,7 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.controlclient.Credentials;
 import org.ruvale.controlclient.EpochNumber;
 import org.ruvale.controlclient.QueryStates;
@@ -38,6 +34,8 @@ import org.ruvale.wire.ControlAttempt;
 import org.ruvale.wire.ControlBudget;
 import org.ruvale.wire.ControlCancelQuery;
 import org.ruvale.wire.ControlCredential;
+import org.ruvale.wire.ControlEmpty;
+import org.ruvale.wire.ControlEpoch;
 import org.ruvale.wire.ControlEpochPin;
 import org.ruvale.wire.ControlListQueries;
 import org.ruvale.wire.ControlPinEpoch;
@@ -55,6 +53,7 @@ import org.ruvale.wire.ControlRestoreReport;
 import org.ruvale.wire.ControlRevokeTokens;
 import org.ruvale.wire.ControlSetBudget;
 import org.ruvale.wire.ControlToken;
+import org.ruvale.wire.ControlWitness;
 import org.ruvale.wire.LedgerJournalEntry;
 
 class RestoreStateTest {
@@ -834,7 +833,8 @@ class RestoreStateTest {
 
     advancePhase(Phase.COLLECTING, false);
     // This worker has seen later entries than any other node, but far fewer than the witness.
-    reportReset("worker", lost.toBuilder().setIndex(400).build(), ControlPosition.getDefaultInstance());
+    reportReset(
+        "worker", lost.toBuilder().setIndex(400).build(), ControlPosition.getDefaultInstance());
     assertThat(Restores.isOutdated(Restores.getRestore(driver.getNetwork()), "worker")).isTrue();
     finishRestore(false);
     // A witness that was absent during the restore reports the same loss.
