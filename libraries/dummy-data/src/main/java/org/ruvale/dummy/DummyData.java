@@ -19,6 +19,7 @@ import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.simulation.PlaintextRecord;
 import org.ruvale.query.simulation.PlaintextRelease;
 import org.ruvale.synthetic.Population;
+import org.ruvale.synthetic.PopulationProfile;
 import org.ruvale.synthetic.SyntheticRecord;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -45,7 +46,8 @@ public final class DummyData {
    * @throws java.util.concurrent.CancellationException if the thread is interrupted
    */
   public static ObjectNode runQuery(CompiledQuery query, QuerySettings settings, long personCount) {
-    var population = new Population(personCount, SEED, settings.sites());
+    var population = new Population(personCount, SEED, settings.sites(), chooseProfile(query));
+    DataDictionary dictionary = settings.dictionary().withEventTypes();
     Iterable<List<long[]>> persons =
         FluentIterable.from(IntStream.range(0, population.getChunkCount()).boxed().toList())
             .transformAndConcat(index ->
@@ -58,7 +60,7 @@ public final class DummyData {
                         !x.deleted()
                             && query.plan().sites().contains(settings.sites().get(x.siteIndex())))
                     .sorted(Comparator.comparingInt(SyntheticRecord::siteIndex))
-                    .map(x -> encodeRecord(x, settings.dictionary()).evaluateColumns(query.plan()))
+                    .map(x -> encodeRecord(x, dictionary).evaluateColumns(query.plan()))
                     .toList());
     long[] output =
         PlaintextRelease.releasePersons(query.plan(), persons, new SplittableRandom(SEED));
@@ -66,6 +68,14 @@ public final class DummyData {
         .readTree(ResultBuilder.buildResult(query, "dummy-data", 0, output))
         .asObject()
         .put("dummy_data", true);
+  }
+
+  /** The standard population has no record of an event type. */
+  private static PopulationProfile chooseProfile(CompiledQuery query) {
+    return DataDictionary.EVENT_TYPES.stream()
+            .anyMatch(type -> query.canonicalText().contains("'" + type + "'"))
+        ? PopulationProfile.STUDIES
+        : PopulationProfile.STANDARD;
   }
 
   private static PlaintextRecord encodeRecord(SyntheticRecord record, DataDictionary dictionary) {

@@ -31,7 +31,7 @@ final class GenerateCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description =
           "standard: about 2.33 records for each person (default); ehr: 50 to 500, and 10,000 to"
-              + " 40,000 for a few.")
+              + " 40,000 for a few; studies: observation periods, and treatments with known effects.")
   PopulationProfile profile = PopulationProfile.STANDARD;
 
   @Option(

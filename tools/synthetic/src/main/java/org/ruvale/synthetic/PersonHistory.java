@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -68,6 +69,18 @@ final class PersonHistory {
     long seed = population.seed();
     RandomGenerator random = Randomness.createStream(seed, Randomness.Purpose.HISTORY, person.id());
     PersonHistory history = new PersonHistory(person, network, population.profile(), random);
+    if (population.profile() == PopulationProfile.STUDIES) {
+      for (StudyCourse.Event event : new StudyCourse(person, network, random).sampleEvents()) {
+        Encounter encounter = event.encounter();
+        history.addRecord(
+            history.formatRecordId(history.records.size() + 1),
+            encounter.startDate(),
+            event::siteIndex,
+            () -> encounter,
+            random);
+      }
+      return history;
+    }
     int recordCount = population.profile().sampleRecordCount(person.id(), random);
     if (history.isEhr()) {
       history.eventFactor = EHR_EVENTFUL_RECORD_COUNT / recordCount;
@@ -121,9 +134,8 @@ final class PersonHistory {
     boolean dies = course.survivalDays() <= daysLeft;
     addRecord(
         formatRecordId(recordCount),
-        "registry",
         diagnosisDate,
-        Condition.CANCER,
+        () -> chooseSite("registry", Condition.CANCER, random),
         () -> course.createDiagnosis(diagnosisDate),
         random);
     long[] visitDays =
@@ -206,18 +218,16 @@ final class PersonHistory {
       RandomGenerator random) {
     return addRecord(
         recordId,
-        recordType,
         date,
-        reason,
+        () -> chooseSite(recordType, reason, random),
         () -> health.createEncounter(recordType, date, reason, random),
         random);
   }
 
   private SyntheticRecord addRecord(
       String recordId,
-      String recordType,
       LocalDate date,
-      Condition reason,
+      IntSupplier chooseSite,
       Supplier<Encounter> createEncounter,
       RandomGenerator random) {
     Set<ErrorKind> errors = EnumSet.noneOf(ErrorKind.class);
@@ -225,7 +235,7 @@ final class PersonHistory {
     if (!records.isEmpty()) {
       applyLifeEvents(date, profile, random);
     }
-    int site = chooseSite(recordType, reason, random);
+    int site = chooseSite.getAsInt();
     if (!patientIds.containsKey(site)
         || profile.drawError(
             ErrorKind.NEW_PATIENT_ID, ErrorProfile.NEW_PATIENT_ID_RATE * eventFactor)) {

@@ -2,12 +2,16 @@ package org.ruvale.synthetic;
 
 import java.util.random.RandomGenerator;
 
-/** How many records a person has. */
+/** Which records a person has. */
 public enum PopulationProfile {
   /** Claims and registries: 2.33 records for each person, and identifiers typed for each. */
   STANDARD(2.33, 1024, 256),
   /** Electronic health records: about 197 for each person, with identifiers from the chart. */
-  EHR(197, 65_536, 2);
+  EHR(197, 65_536, 2),
+  /**
+   * Observation periods, and treatments and outcomes with known effects; see {@link StudyCourse}.
+   */
+  STUDIES(2.33, 1024, 256);
 
   // Geometric weights of 2 to 9 records, calibrated to 42M records for 18M persons.
   private static final WeightedSampler MIDDLE_RECORD_COUNTS =
@@ -50,6 +54,8 @@ public enum PopulationProfile {
   int sampleRecordCount(long personId, RandomGenerator random) {
     return switch (this) {
       case STANDARD -> sampleStandardCount(random);
+      case STUDIES ->
+          throw new IllegalStateException("StudyCourse determines the records of STUDIES");
       case EHR ->
           personId % LONG_HISTORY_INTERVAL == FIRST_LONG_HISTORY_ID
               ? sampleLogUniform(10_000, 40_000, random)

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.ruvale.query.disclosure.MeasureStatistics;
 import org.ruvale.query.disclosure.Released;
+import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.Input;
 import org.ruvale.query.measure.BoundedValue;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -159,6 +161,7 @@ final class SummaryEstimators {
     boolean hasTime = events > 0 && years > 0 && (days.offset() > 0 || hasDistance);
     boolean hasVariation =
         MeasureStatistics.listCountedValues(days).isEmpty()
+            || dependsOnPeriodAlone(days.steps())
             || (hasDistance && released.provesDistance(2, -1, days.getRadius(), 0, 1));
     if (!hasTime || !hasVariation) {
       cell.putNull("person_years").putNull("rate").putNull("confidence_interval");
@@ -183,6 +186,12 @@ final class SummaryEstimators {
     cell.set("rate", formatNumber(rate));
     double lowestRate = ThresholdSelection.getLowestPlausibleCount(released, 1) / years;
     cell.set("confidence_interval", formatNumbers(lowestRate / factor, rate * factor));
+  }
+
+  /** Such a time, as the length of the period, is the same for all units of a cell. */
+  private static boolean dependsOnPeriodAlone(Expression time) {
+    return Expression.listInputs(List.of(time)).stream()
+        .allMatch(input -> input.getInput() instanceof Input.PeriodIndex);
   }
 
   /**
