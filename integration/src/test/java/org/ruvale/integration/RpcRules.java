@@ -30,7 +30,7 @@ import org.ruvale.wire.StorageServiceGrpc;
 
 /** Who may call each RPC of the nodes that hold data. {@link ControlClusterTest} covers control. */
 final class RpcRules {
-  /** Sites may call each other only within one site, and workers read rows within one operator. */
+  /** Sites may call each other only within one site, and workers read rows and layouts within one operator. */
   private record Rule(Role server, Collection<MethodDescriptor<?, ?>> methods, Role caller) {
     Rule(Role server, ServiceDescriptor service, Role caller) {
       this(server, service.getMethods(), caller);
@@ -52,6 +52,7 @@ final class RpcRules {
           new Rule(Role.SITE, SitePeerServiceGrpc.getServiceDescriptor(), Role.SITE),
           new Rule(Role.SITE, StorageServiceGrpc.getServiceDescriptor(), Role.SITE),
           new Rule(Role.SHUFFLER, LayoutServiceGrpc.getServiceDescriptor(), Role.AGGREGATOR),
+          new Rule(Role.AGGREGATOR, LayoutServiceGrpc.getServiceDescriptor(), Role.AGGREGATOR),
           new Rule(Role.SHUFFLER, StorageServiceGrpc.getServiceDescriptor(), Role.SHUFFLER),
           new Rule(Role.SHUFFLER, ShufflerTaskServiceGrpc.getServiceDescriptor(), Role.SHUFFLER),
           new Rule(Role.LINKER, LinkerServiceGrpc.getServiceDescriptor(), Role.SHUFFLER),
@@ -74,6 +75,7 @@ final class RpcRules {
       NodeDescriptor server = network.getNodes(rule.server).getFirst();
       boolean isWithinOrganization =
           (server.role() == Role.SITE && caller.role() == Role.SITE)
+              || (server.role() == Role.AGGREGATOR && rule.methods.contains(LayoutServiceGrpc.getFetchLayoutFileMethod()))
               || rule.methods.contains(AggregatorRowServiceGrpc.getReadRowsMethod());
       if (caller.role() != rule.caller
           || (isWithinOrganization && !caller.organization().equals(server.organization()))) {

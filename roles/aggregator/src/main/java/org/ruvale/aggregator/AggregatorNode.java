@@ -1,5 +1,6 @@
 package org.ruvale.aggregator;
 
+import org.ruvale.aggregator.layout.LayoutStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -39,7 +40,7 @@ import org.ruvale.scheduling.TaskPlacement;
 import org.ruvale.transport.LinkNetwork;
 import org.ruvale.transport.LinkWarmUp;
 
-/** One worker of an aggregator operator. Its state is its keys, caches, and standby shares. */
+/** One worker of an aggregator operator. Its state is its keys, caches, layouts and standby shares. */
 public final class AggregatorNode implements RoleServer {
 
   private final NodeContext context;
@@ -48,6 +49,7 @@ public final class AggregatorNode implements RoleServer {
   private final RowShareStore rowShares;
   private final EpochFollower follower;
   private final LayoutIndexService layoutIndexService;
+  private final LayoutStorage layoutStorage;
   private final CacheEvictor evictor;
   private final StandbyStore standby;
   private final LedgerJournal debits;
@@ -93,12 +95,8 @@ public final class AggregatorNode implements RoleServer {
       throw new UncheckedIOException("cannot listen on port " + context.self().dataPort(), e);
     }
     warmUp = new WarmUp(() -> LinkWarmUp.exchangeBytes(network, context.self()));
-    var shufflers =
-        new ShufflerFileClient(() ->
-            context.network().getNodes(Role.SHUFFLER).stream()
-                .map(context.channels()::getChannel)
-                .toList());
-    var layouts = new LayoutCache(new LayoutReader(shufflers), batchSlotCount, computeThreads);
+    layoutStorage = new LayoutStorage(context, control);
+    var layouts = new LayoutCache(new LayoutReader(layoutStorage.getFiles()), batchSlotCount, computeThreads);
     standby = new StandbyStore(context, control);
     rowShares =
         new RowShareStore(
@@ -159,6 +157,7 @@ public final class AggregatorNode implements RoleServer {
     noiseKeys.start();
     follower.start();
     evictor.start();
+    layoutStorage.start();
   }
 
   @Override
@@ -179,7 +178,7 @@ public final class AggregatorNode implements RoleServer {
         noiseKeys.hasKeys(),
         "loaded_epoch",
         follower.getLoadedEpoch(),
-        "standby_rows",
+        "missing_layout_files", layoutStorage.getMissingFileCount(), "standby_rows",
         standby.countStoredRows());
   }
 
@@ -207,6 +206,7 @@ public final class AggregatorNode implements RoleServer {
     noiseKeys.close();
     follower.close();
     evictor.close();
+    layoutStorage.close();
     standby.close();
     rowShares.close();
     control.close();
