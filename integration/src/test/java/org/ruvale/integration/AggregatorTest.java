@@ -1,6 +1,5 @@
 package org.ruvale.integration;
 
-import org.ruvale.wire.AggregatorCommittee;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -36,7 +35,6 @@ import org.ruvale.admission.AdmittedPlans;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
 import org.ruvale.client.RefusalException;
-import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.config.ConfigFiles;
@@ -49,6 +47,7 @@ import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.rpc.RpcChannels;
 import org.ruvale.security.TlsIdentity;
+import org.ruvale.wire.AggregatorCommittee;
 import org.ruvale.wire.AggregatorEvaluateRequest;
 import org.ruvale.wire.AggregatorEvent;
 import org.ruvale.wire.AggregatorFailure.Kind;
@@ -558,7 +557,10 @@ class AggregatorTest {
     return AggregatorEvaluateRequest.newBuilder()
         .setProject(PROJECT)
         .setQueryId(released.get("query_id").asString())
-        .setQuery(readmission).setCommittee(AggregatorCommittee.newBuilder().addAllOperators(cluster.local.getNetwork().aggregatorOperators()))
+        .setQuery(readmission)
+        .setCommittee(
+            AggregatorCommittee.newBuilder()
+                .addAllOperators(cluster.local.getNetwork().aggregatorOperators()))
         .setEpoch(released.get("epoch").asLong());
   }
 
@@ -573,24 +575,11 @@ class AggregatorTest {
   }
 
   private static double countFailedAttempts() throws Exception {
-    return sumMetric(Role.GATEWAY, "ruvale_gateway_failed_attempts_total");
+    return cluster.sumMetric(Role.GATEWAY, "ruvale_gateway_failed_attempts_total");
   }
 
   private static double sumWorkerMetric(String name) throws Exception {
-    return sumMetric(Role.AGGREGATOR, name);
-  }
-
-  private static double sumMetric(Role role, String prefix) throws Exception {
-    double sum = 0;
-    for (NodeProcess node : cluster.local.getNodes(role)) {
-      sum +=
-          NodeMonitor.fetchMetrics(node.getDescriptor())
-              .lines()
-              .filter(line -> line.startsWith(prefix))
-              .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-              .sum();
-    }
-    return sum;
+    return cluster.sumMetric(Role.AGGREGATOR, name);
   }
 
   /** Adds the ticket of an admitted query, so that the sites serve the request. */

@@ -1,6 +1,5 @@
 package org.ruvale.integration;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.ruvale.integration.TestCluster.waitUntil;
@@ -15,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -214,6 +214,11 @@ class QueryLifecycleTest {
     for (NodeProcess shuffler : shufflers) {
       MoreFiles.deleteDirectoryContents(
           shuffler.getDirectory().getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    for (NodeProcess worker : cluster.local.getNodes(Role.AGGREGATOR)) {
+      MoreFiles.deleteDirectoryContents(
+          worker.getDirectory().getDataDirectory().resolve("layouts"),
+          RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
     cluster.local.start();

@@ -30,7 +30,10 @@ import org.ruvale.wire.StorageServiceGrpc;
 
 /** Who may call each RPC of the nodes that hold data. {@link ControlClusterTest} covers control. */
 final class RpcRules {
-  /** Sites may call each other only within one site, and workers read rows and layouts within one operator. */
+  /**
+   * Sites may call each other only within one site, and workers read rows and layouts within one
+   * operator.
+   */
   private record Rule(Role server, Collection<MethodDescriptor<?, ?>> methods, Role caller) {
     Rule(Role server, ServiceDescriptor service, Role caller) {
       this(server, service.getMethods(), caller);
@@ -75,7 +78,8 @@ final class RpcRules {
       NodeDescriptor server = network.getNodes(rule.server).getFirst();
       boolean isWithinOrganization =
           (server.role() == Role.SITE && caller.role() == Role.SITE)
-              || (server.role() == Role.AGGREGATOR && rule.methods.contains(LayoutServiceGrpc.getFetchLayoutFileMethod()))
+              || (server.role() == Role.AGGREGATOR
+                  && rule.methods.contains(LayoutServiceGrpc.getFetchLayoutFileMethod()))
               || rule.methods.contains(AggregatorRowServiceGrpc.getReadRowsMethod());
       if (caller.role() != rule.caller
           || (isWithinOrganization && !caller.organization().equals(server.organization()))) {

@@ -1,6 +1,7 @@
 package org.ruvale.integration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CheckedCluster.EXACT_EPSILON;
@@ -25,14 +26,20 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
 import org.ruvale.client.RefusalException;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.cluster.NodeState;
+import org.ruvale.cluster.provision.NetworkEditor;
 import org.ruvale.cluster.provision.NodeDirectory;
+import org.ruvale.cluster.provision.Profiles;
 import org.ruvale.config.ConfigFiles;
 import org.ruvale.config.Role;
 import org.ruvale.controlclient.StandbySites;
@@ -47,9 +54,11 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Whole-site outages. The first site keeps standby shares from the start and has more than one
- * chunk of rows; the second opts in and out. {@code ruvale.queries} selects a longer series.
+ * Outages of sites, replicas, operators and shufflers, in a network of four operators with three
+ * workers each. The first site keeps standby shares from the start and has two chunks of rows; the
+ * second opts in and out. {@code ruvale.queries} selects a longer series.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Tag("cluster")
 class StandbySharesTest {
   private static final int QUERY_COUNT = Integer.getInteger("ruvale.queries", 24);
@@ -71,6 +80,9 @@ class StandbySharesTest {
                 .setSites(List.of(STANDBY_SITE, OTHER_SITE))
                 .setNodeCount(Role.CONTROL, 3)
                 .setNodeCount(Role.GATEWAY, 1)
+                .setNodeCount(Role.SITE, 3)
+                .setNodeCount(Role.AGGREGATOR, 3)
+                .setAggregatorOperatorCount(4)
                 .setDictionary(EdgeCaseData.DICTIONARY)
                 .enableStandbyShares(STANDBY_SITE));
     local = checked.cluster.local;
@@ -91,7 +103,8 @@ class StandbySharesTest {
   }
 
   @Test
-  void generatedQueriesGiveTheSameBytesAsTheLiveSite() throws Exception {
+  void generatedQueriesGiveTheSameBytesAsTheLiveSiteAfterARestartWithoutShufflers()
+      throws Exception {
     GatewayClient offlineProject = checked.cluster.createProject("offline");
     GatewayClient onlineProject = checked.cluster.createProject("online");
     killNodes(listNodes(STANDBY_SITE));
@@ -104,9 +117,20 @@ class StandbySharesTest {
         .filteredOn(result -> result.contains("\"suppressed\":false"))
         .hasSizeGreaterThan(QUERY_COUNT / 4);
 
-    // The restart drops the cached results of the standby shares.
+    // The restart drops the cached results of the standby shares, and the layouts in memory.
+    for (NodeProcess worker : local.getNodes(Role.AGGREGATOR)) {
+      waitUntil(
+          "the layouts are stored",
+          TIMEOUT,
+          () -> readDetail(worker, "missing_layout_files").asInt(-1) == 0);
+    }
+    killNodes(local.getNodes(Role.SHUFFLER));
     killNodes(local.getNodes(Role.AGGREGATOR));
-    local.start();
+    MoreFiles.deleteRecursively(
+        listWorkers(1).getFirst().getDirectory().getDataDirectory().resolve("layouts"),
+        RecursiveDeleteOption.ALLOW_INSECURE);
+    local.start(listNodes(STANDBY_SITE), TIMEOUT, _ -> {});
+    local.start(local.getNodes(Role.AGGREGATOR), TIMEOUT, _ -> {});
     for (var entry : offlineResults.entrySet()) {
       assertThat(runAtFirstEpoch(onlineProject, entry.getKey()))
           .as(entry.getKey())
@@ -138,7 +162,9 @@ class StandbySharesTest {
     checked.ingestFile(STANDBY_SITE, writeRecords(4, 20));
     killNodes(listNodes(STANDBY_SITE));
     local.start(second, TIMEOUT, _ -> {});
-    second.getLast().kill();
+    // The only triple that is left stands in for the homes of the other chunks.
+    killNodes(second.subList(1, second.size()));
+    killNodes(listWorkers(3));
     checkNewQuery();
 
     killNodes(first);
@@ -159,9 +185,100 @@ class StandbySharesTest {
   }
 
   @Test
-  void epochExcludesABatchUntilEveryOperatorHasStoredIt() throws Exception {
+  @Order(1)
+  void eachChunkIsStoredAtTwoWorkersOfEachOperatorAndEvaluatedOnce() throws Exception {
+    for (int operator = 0; operator < 4; operator++) {
+      long rowCount = 0;
+      for (NodeProcess worker : listWorkers(operator)) {
+        rowCount += readDetail(worker, "standby_rows").path(STANDBY_SITE).asLong();
+      }
+      assertThat(rowCount).isEqualTo(2 * readDurableRowCount(STANDBY_SITE));
+    }
+    killNodes(listNodes(STANDBY_SITE));
+    checkNewQuery();
+    double chunkCount = countEvaluatedChunks();
+
+    checkNewQuery();
+
+    // Three parties count each of the two chunks.
+    assertThat(countEvaluatedChunks() - chunkCount).isEqualTo(3 * 2);
+  }
+
+  @Test
+  void batchNeedsThreeOperatorsAndEveryCommitteeEvaluatesIt() throws Exception {
+    killNodes(listWorkers(2));
+    checked.ingestFile(STANDBY_SITE, writeRecords(7, 20));
+    killNodes(listNodes(STANDBY_SITE));
+    checkNewQuery();
+    local.start(listWorkers(2), TIMEOUT, _ -> {});
+
+    for (int absentOperator : List.of(0, 1, 3)) {
+      for (NodeProcess worker : listWorkers(absentOperator)) {
+        worker.pause();
+      }
+      try {
+        checkNewQuery();
+      } finally {
+        for (NodeProcess worker : listWorkers(absentOperator)) {
+          worker.resume();
+        }
+      }
+    }
+  }
+
+  @Test
+  void anyTwoOfThreeReplicasTakeBatchesAlsoWhileOneIsReplaced() throws Exception {
+    List<NodeProcess> replicas = listNodes(OTHER_SITE);
+    replicas.get(0).kill();
+    MoreFiles.deleteDirectoryContents(
+        replicas.get(0).getDirectory().getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+    changeRecords(0, 40, false);
+    changeRecords(0, 5, true);
+
+    // The empty replica has the second copy, from before it is ready.
+    replicas.get(1).kill();
+    replicas.get(0).start();
+    changeRecords(40, 50, false);
+    local.start(replicas.subList(0, 1), TIMEOUT, _ -> {});
+    long epoch = changeRecords(5, 10, true);
+    replicas.get(2).kill();
+
+    JsonNode result = checked.checkQuery(createCountQuery("has_code(diagnoses, 'U99.9')"), epoch);
+    assertThat(result.at("/cells/0/count").asLong()).isEqualTo(40);
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void sharesServeAfterAnOperatorIsRetiredAndAreThenReplaced() throws Exception {
+    killNodes(listNodes(STANDBY_SITE));
+    killNodes(listWorkers(1));
+    String previousLayoutId = readLayout().getId();
+    var editor = new NetworkEditor(local.getNetwork());
+    editor.retireOperator(local.getNetwork().aggregatorOperators().get(1));
+    ConfigFiles.write(local.getDirectory().resolve(Profiles.NETWORK_FILE), editor.build());
+    local = LocalCluster.open(local.getDirectory());
+    checkNewQuery();
+
+    local.start();
+    waitUntil(
+        "the site has shared its rows again",
+        TIMEOUT,
+        () -> readLayout().getShareCount() == 3 && readDurableRowCount(STANDBY_SITE) > 0);
+    killNodes(listNodes(STANDBY_SITE));
+    for (NodeProcess worker : local.getNodes(Role.AGGREGATOR)) {
+      waitUntil(
+          "the previous shares are deleted",
+          TIMEOUT,
+          () -> listFiles(worker, STANDBY_SITE + "." + previousLayoutId).isEmpty());
+    }
+    checkNewQuery();
+  }
+
+  @Test
+  void epochExcludesABatchUntilThreeOperatorsHaveStoredIt() throws Exception {
     long publishedRowCount = readDurableRowCount(STANDBY_SITE);
     killNodes(listWorkers(2));
+    killNodes(listWorkers(3));
     Path file = writeRecords(5, 20);
     var upload = new FutureTask<>(() -> checked.ingestFile(STANDBY_SITE, file));
     Thread.startVirtualThread(upload);
@@ -174,7 +291,7 @@ class StandbySharesTest {
     checked.ingestFile(OTHER_SITE, writeRecords(6, 20));
     assertThat(control.readState().countUnpublishedBatches(STANDBY_SITE)).isOne();
 
-    local.start();
+    local.start(listWorkers(3), TIMEOUT, _ -> {});
     upload.get();
     assertThat(readDurableRowCount(STANDBY_SITE)).isGreaterThan(publishedRowCount);
   }
@@ -227,21 +344,20 @@ class StandbySharesTest {
     restartOtherSite(Map.of());
     for (NodeProcess worker : local.getNodes(Role.AGGREGATOR)) {
       waitUntil("the shares are deleted", TIMEOUT, () -> listFiles(worker, OTHER_SITE).isEmpty());
-      assertThat(listFiles(worker, STANDBY_SITE)).isNotEmpty();
     }
+    killNodes(listNodes(STANDBY_SITE));
+    checkNewQuery();
     killNodes(listNodes(OTHER_SITE));
     assertRefused(checked.cluster.createProject("opted-out"), "site_unavailable");
   }
 
   @Test
-  void noNodeSendsAnOperatorTheThirdShare() {
-    var state =
-        StandbySites.findState(checked.cluster.admin.getControl().readState(), STANDBY_SITE)
-            .orElseThrow();
+  @Order(2)
+  void noNodeSendsAnOperatorTheShareThatItLacks() {
     var request =
         StandbyChunkRequest.newBuilder()
             .setSite(STANDBY_SITE)
-            .setLayoutId(new StandbyLayout(state, local.getNetwork().aggregatorOperators()).getId())
+            .setLayoutId(readLayout().getId())
             .setRowCount(ColumnSharing.CHUNK_ROWS)
             .build();
     try (var channels = new RpcChannels(loadIdentity(listWorkers(0).getFirst().getDirectory()))) {
@@ -254,13 +370,49 @@ class StandbySharesTest {
                   .map(StandbyShare::getShareIndex)
                   .toList();
 
-      assertThat(readShareIndexes.apply(listNodes(STANDBY_SITE).getFirst())).containsExactly(0, 2);
-      assertThat(readShareIndexes.apply(listWorkers(0).getLast())).containsExactly(0, 2);
-      assertThat(readShareIndexes.apply(listWorkers(1).getFirst())).containsExactly(0);
-      assertThat(readShareIndexes.apply(listWorkers(2).getFirst())).containsExactly(2);
+      assertThat(readShareIndexes.apply(listNodes(STANDBY_SITE).getFirst()))
+          .containsExactly(0, 2, 3);
+      var expectedByOperator =
+          List.of(List.of(0, 2, 3), List.of(0, 3), List.of(0, 2), List.of(2, 3));
+      for (int operator = 0; operator < expectedByOperator.size(); operator++) {
+        assertThat(listHomesOfFirstChunk(operator).stream().map(readShareIndexes))
+            .containsExactly(expectedByOperator.get(operator), expectedByOperator.get(operator));
+      }
       assertThatThrownBy(() -> readShareIndexes.apply(listNodes(OTHER_SITE).getFirst()))
           .isInstanceOf(StatusRuntimeException.class);
     }
+  }
+
+  private static List<NodeProcess> listHomesOfFirstChunk(int operatorIndex) {
+    String name =
+        "%s.%s.0.%d".formatted(STANDBY_SITE, readLayout().getId(), ColumnSharing.CHUNK_ROWS);
+    return listWorkers(operatorIndex).stream()
+        .filter(worker -> Files.exists(getStandbyDirectory(worker).resolve(name)))
+        .toList();
+  }
+
+  /** Adds or withdraws records of the other site, and returns the epoch. */
+  private static long changeRecords(int firstRow, int endRow, boolean deleted) throws Exception {
+    StringBuilder text = new StringBuilder("record_id,diagnoses,deleted\n");
+    IntStream.range(firstRow, endRow)
+        .forEach(row -> text.append("replicas-%d,U99.9,%s\n".formatted(row, deleted)));
+    Path file = Files.createTempFile(checked.cluster.directory, "replicas-", ".csv");
+    return checked.ingestFile(OTHER_SITE, Files.writeString(file, text));
+  }
+
+  private static StandbyLayout readLayout() {
+    return new StandbyLayout(
+        StandbySites.findState(checked.cluster.admin.getControl().readState(), STANDBY_SITE)
+            .orElseThrow(),
+        local.getNetwork().aggregatorOperators());
+  }
+
+  private static JsonNode readDetail(NodeProcess node, String name) throws InterruptedException {
+    return ConfigFiles.convertToTree(requireNonNull(NodeState.fetch(node).details())).path(name);
+  }
+
+  private static double countEvaluatedChunks() throws Exception {
+    return checked.cluster.sumMetric(Role.AGGREGATOR, "ruvale_aggregator_standby_evaluated_chunks");
   }
 
   /** Returns the body without the query's id, which depends on the project, or the refusal. */

@@ -16,7 +16,9 @@ import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
+import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.config.Role;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;
 
@@ -115,6 +117,20 @@ final class TestCluster implements AutoCloseable {
     return CommandResult.runCommand(
         Stream.concat(Stream.of(arguments.split(" ")), Stream.of("--cluster", local.getDirectory()))
             .toArray());
+  }
+
+  /** Returns the sum of the metrics whose names start with {@code prefix}, over a role's nodes. */
+  double sumMetric(Role role, String prefix) throws Exception {
+    double sum = 0;
+    for (NodeProcess node : local.getNodes(role)) {
+      sum +=
+          NodeMonitor.fetchMetrics(node.getDescriptor())
+              .lines()
+              .filter(line -> line.startsWith(prefix))
+              .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+              .sum();
+    }
+    return sum;
   }
 
   /** Starts the named nodes and waits until they are ready. */

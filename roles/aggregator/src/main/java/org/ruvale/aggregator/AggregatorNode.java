@@ -1,6 +1,5 @@
 package org.ruvale.aggregator;
 
-import org.ruvale.aggregator.layout.LayoutStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.ruvale.admission.AdmittedPlans;
 import org.ruvale.aggregator.column.RowShareStore;
+import org.ruvale.aggregator.layout.LayoutStorage;
 import org.ruvale.aggregator.session.DebitVerifier;
 import org.ruvale.aggregator.session.OpenAttempts;
 import org.ruvale.aggregator.session.QueryLoader;
@@ -33,14 +33,15 @@ import org.ruvale.engine.layout.LayoutCache;
 import org.ruvale.engine.layout.Shard;
 import org.ruvale.engine.schedule.Scheduler;
 import org.ruvale.layout.LayoutReader;
-import org.ruvale.layout.ShufflerFileClient;
 import org.ruvale.node.NodeContext;
 import org.ruvale.node.RoleServer;
 import org.ruvale.scheduling.TaskPlacement;
 import org.ruvale.transport.LinkNetwork;
 import org.ruvale.transport.LinkWarmUp;
 
-/** One worker of an aggregator operator. Its state is its keys, caches, layouts and standby shares. */
+/**
+ * One worker of an aggregator operator. Its state is its keys, caches, layouts and standby shares.
+ */
 public final class AggregatorNode implements RoleServer {
 
   private final NodeContext context;
@@ -96,7 +97,8 @@ public final class AggregatorNode implements RoleServer {
     }
     warmUp = new WarmUp(() -> LinkWarmUp.exchangeBytes(network, context.self()));
     layoutStorage = new LayoutStorage(context, control);
-    var layouts = new LayoutCache(new LayoutReader(layoutStorage.getFiles()), batchSlotCount, computeThreads);
+    var layouts =
+        new LayoutCache(new LayoutReader(layoutStorage.getFiles()), batchSlotCount, computeThreads);
     standby = new StandbyStore(context, control);
     rowShares =
         new RowShareStore(
@@ -178,7 +180,9 @@ public final class AggregatorNode implements RoleServer {
         noiseKeys.hasKeys(),
         "loaded_epoch",
         follower.getLoadedEpoch(),
-        "missing_layout_files", layoutStorage.getMissingFileCount(), "standby_rows",
+        "missing_layout_files",
+        layoutStorage.getMissingFileCount(),
+        "standby_rows",
         standby.countStoredRows());
   }
 

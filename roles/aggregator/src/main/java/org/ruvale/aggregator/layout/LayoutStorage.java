@@ -1,12 +1,5 @@
 package org.ruvale.aggregator.layout;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import org.ruvale.node.Loops;
-import org.ruvale.controlclient.ControlException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import java.io.IOException;
@@ -14,18 +7,25 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.ruvale.aggregator.TaskHomes;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.ControlException;
 import org.ruvale.layout.LayoutFileSource;
 import org.ruvale.layout.RetainedManifests;
 import org.ruvale.layout.ShufflerFileClient;
+import org.ruvale.node.Loops;
 import org.ruvale.node.NodeContext;
 import org.ruvale.scheduling.TaskPlacement;
 import org.ruvale.wire.ShufflerRangesRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps each file of the retained epochs' layouts on two workers of this operator, its homes. The
@@ -39,7 +39,9 @@ public final class LayoutStorage implements AutoCloseable {
   private final ControlClient control;
   private final RetainedManifests manifests;
   private final StoredLayouts files;
-  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("layout-storage").daemon().factory());
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("layout-storage").daemon().factory());
   private volatile int missingFileCount;
   private boolean hasFailed;
 
@@ -73,8 +75,14 @@ public final class LayoutStorage implements AutoCloseable {
     context
         .rpcServer()
         .register(
-            new PeerLayoutService(files), PeerLayoutService.createAccessPolicy(context.principal()));
-    var _ = timer.scheduleWithFixedDelay(Loops.continueOnFailure(this::checkFiles), 0, CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            new PeerLayoutService(files),
+            PeerLayoutService.createAccessPolicy(context.principal()));
+    var _ =
+        timer.scheduleWithFixedDelay(
+            Loops.continueOnFailure(this::checkFiles),
+            0,
+            CHECK_INTERVAL.toMillis(),
+            TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -138,7 +146,9 @@ public final class LayoutStorage implements AutoCloseable {
     return nodes.<Channel>map(context.channels()::getChannel).toList();
   }
 
-  /** Only the shufflers' answers tell that a file is lost, so that a dead worker does not delay it. */
+  /**
+   * Only the shufflers' answers tell that a file is lost, so that a dead worker does not delay it.
+   */
   private record RemoteFiles(LayoutFileSource allNodes, LayoutFileSource shufflers)
       implements LayoutFileSource {
     @Override

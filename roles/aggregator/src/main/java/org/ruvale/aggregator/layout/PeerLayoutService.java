@@ -54,7 +54,8 @@ final class PeerLayoutService extends LayoutServiceGrpc.LayoutServiceImplBase {
           try {
             bytes = read.readBytes();
           } catch (IOException e) {
-            Status status = e instanceof NoSuchFileException ? Status.NOT_FOUND : Status.UNAVAILABLE;
+            Status status =
+                e instanceof NoSuchFileException ? Status.NOT_FOUND : Status.UNAVAILABLE;
             throw status.withCause(e).asRuntimeException();
           }
           for (int offset = 0; offset < bytes.length; offset += CHUNK_BYTES) {

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.layout;
 
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
@@ -18,7 +19,6 @@ import java.util.concurrent.locks.Lock;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import com.google.common.base.Ticker;
 import org.ruvale.layout.LayoutFileSource;
 import org.ruvale.storage.CorruptFileException;
 import org.ruvale.storage.FileFormat;
@@ -87,7 +87,9 @@ public final class StoredLayouts implements LayoutFileSource {
 
   @Override
   public byte[] readRanges(ShufflerRangesRequest request) throws IOException {
-    return prepareRead(request.getDigest()) ? readStoredRanges(request) : remote.readRanges(request);
+    return prepareRead(request.getDigest())
+        ? readStoredRanges(request)
+        : remote.readRanges(request);
   }
 
   /** Never fetches. Throws {@link NoSuchFileException} without an intact copy. */

@@ -39,7 +39,8 @@ class StoredLayoutsTest {
 
     assertThat(readRange(restarted, homeDigest)).isEqualTo("me file");
     assertThat(restarted.readFile(homeDigest)).asString(UTF_8).isEqualTo("home file");
-    assertThatThrownBy(() -> restarted.readFile(otherDigest)).isInstanceOf(NoSuchFileException.class);
+    assertThatThrownBy(() -> restarted.readFile(otherDigest))
+        .isInstanceOf(NoSuchFileException.class);
   }
 
   @Test
@@ -50,7 +51,8 @@ class StoredLayoutsTest {
 
     assertThatThrownBy(() -> layouts.readStoredFile(homeDigest))
         .isInstanceOf(NoSuchFileException.class);
-    assertThat(layouts.listMissingFiles(List.of(homeDigest, otherDigest))).containsExactly(homeDigest);
+    assertThat(layouts.listMissingFiles(List.of(homeDigest, otherDigest)))
+        .containsExactly(homeDigest);
     assertThat(readRange(layouts, homeDigest)).isEqualTo("me file");
     assertThat(layouts.listMissingFiles(List.of(homeDigest))).isEmpty();
   }
