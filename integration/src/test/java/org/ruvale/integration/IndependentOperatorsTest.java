@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import com.google.common.collect.Maps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.CommandResult.runCommand;
 import static org.ruvale.integration.CommandResult.runSuccessfully;
@@ -34,7 +35,9 @@ class IndependentOperatorsTest {
   private static final String COUNT_QUERY =
       "{variables: {seen: {aggregate: exists}}, cohort: seen, measure: {type: count}, epsilon: 1000}";
 
-  @TempDir Path root;
+  private static final String NOISY_QUERY = "{variables: {visits: {aggregate: count}}, measure: {type: mean, value: visits * 1000, min: 0, max: 3000}, epsilon: 50}";
+
+@TempDir Path root;
   private final Map<String, Path> nodeDirectories = new LinkedHashMap<>();
   private final Map<String, Process> processes = new LinkedHashMap<>();
   private final Map<String, List<Object>> pendingCommands = new LinkedHashMap<>();
@@ -133,6 +136,37 @@ class IndependentOperatorsTest {
         authority.resolve("issued/" + worker + ".pem"));
     processes.remove(worker).destroyForcibly().waitFor();
     distributeNetworkAndStartNodes();
+
+    replaceFailedOperator(authority, admin);
+  }
+
+  /** The new operator gets its noise keys from the two others, while no node restarts. */
+  private void replaceFailedOperator(Path authority, Path admin) throws Exception {
+    JsonNode expectedCells = runNoisyQuery(admin, "before");
+    for (String worker : List.of("north-aggregator-1", "north-aggregator-2")) {
+      nodeDirectories.remove(worker);
+      processes.remove(worker).destroyForcibly().waitFor();
+    }
+    addNodes("east", "aggregator", 1);
+    admitAddedNodes();
+    distributeNetworkAndStartNodes();
+    assertThat(runNoisyQuery(admin, "admitted")).isEqualTo(expectedCells);
+
+    runSuccessfully("network", "retire-operator", "--authority", authority, "north");
+    processes.remove("south-aggregator-1").destroyForcibly().waitFor();
+    distributeNetworkAndStartNodes();
+    assertThat(fetchStates()).doesNotContainKey("north-aggregator-1");
+    assertThat(runNoisyQuery(admin, "retired")).isEqualTo(expectedCells);
+  }
+
+  /** A new project has no stored result, so the workers compute the noise again. */
+  private JsonNode runNoisyQuery(Path admin, String project) throws Exception {
+    runSuccessfully("project", "create", "--profile", admin, project, "--epsilon", "100");
+    String token = runSuccessfully("project", "token", "--profile", admin, project).output();
+    CommandResult result = runWithInput(NOISY_QUERY, "query", "--profile", createProfile(project, "--project", project, token), "--project", project, "--json", "-");
+    assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
+    assertThat(result.parseOutput().at("/cells/0/mean").isNumber()).as(result.output()).isTrue();
+    return result.parseOutput().path("cells");
   }
 
   private void addNodes(String organization, String role, int count) {
@@ -208,7 +242,7 @@ class IndependentOperatorsTest {
     TestCluster.waitUntil(
         "all nodes are ready",
         Duration.ofMinutes(4),
-        () -> fetchStates().values().stream().allMatch("ready"::equals));
+        () -> Maps.filterKeys(fetchStates(), processes::containsKey).values().stream().allMatch("ready"::equals));
   }
 
   private Map<String, String> fetchStates() throws Exception {

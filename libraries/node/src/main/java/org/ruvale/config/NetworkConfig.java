@@ -1,6 +1,5 @@
 package org.ruvale.config;
 
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.schema.DataDictionary;
 import tools.jackson.databind.JsonNode;
@@ -62,8 +62,13 @@ public record NetworkConfig(
   }
 
   /** Returns the {@link #orderChecksum} of these fields. */
-  public static String computeOrderChecksum(List<String> sites, List<String> aggregatorOperators, Map<String, Integer> shareIndexes) {
-    String text = String.join(",", sites) + ";" + String.join(",", aggregatorOperators) + (shareIndexes.isEmpty() ? "" : ";" + new TreeMap<>(shareIndexes));
+  public static String computeOrderChecksum(
+      List<String> sites, List<String> aggregatorOperators, Map<String, Integer> shareIndexes) {
+    String text =
+        String.join(",", sites)
+            + ";"
+            + String.join(",", aggregatorOperators)
+            + (shareIndexes.isEmpty() ? "" : ";" + new TreeMap<>(shareIndexes));
     return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 16);
   }
 
@@ -89,7 +94,9 @@ public record NetworkConfig(
         revocationLists,
         organizations,
         sites,
-        aggregatorOperators, aggregatorShareIndexes, orderChecksum,
+        aggregatorOperators,
+        aggregatorShareIndexes,
+        orderChecksum,
         nodes,
         dictionary.isExtensionOf(other.dictionary) ? dictionary : other.dictionary,
         privacy,

@@ -1,5 +1,7 @@
 package org.ruvale.cluster.provision;
 
+import org.ruvale.config.Committee;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -92,7 +94,38 @@ class PlacementTest {
     assertThat(Placement.listControlErrors(readNetwork())).isEmpty();
   }
 
-  private NetworkConfig readNetwork() {
+  @Test
+void admitsAFourthOperatorAndRetiresOneOfFour() throws IOException {
+ admitNodes(Role.CONTROL, "a a b b c");
+ assertThatThrownBy(() -> retireOperator("a")).hasMessageContaining("admit a fourth");
+ admitNodes(Role.AGGREGATOR, "d d");
+ assertThatThrownBy(() -> admitNodes(Role.AGGREGATOR, "e")).hasMessageContaining("at most 4");
+ assertThatThrownBy(() -> retireOperator("north")).hasMessageContaining("runs no aggregator node");
+ retireOperator("b");
+ assertThat(readNetwork().revokedCertificates()).hasSize(1);
+ assertThat(readNetwork().getNodes(Role.CONTROL, "b")).hasSize(2);
+ admitNodes(Role.AGGREGATOR, "e");
+ assertThat(readNetwork().getOperators().listCommittees()).extracting(Committee::getName).containsExactlyInAnyOrder("a e c", "a e d", "a d c", "d e c");
+ assertThat(readNetwork().aggregatorShareIndexes()).isEqualTo(Map.of("d", 2, "e", 1));
+
+ Path file = authority.getNetworkFile();
+ Files.writeString(file, Files.readString(file).replace("  e: 1", "  e: 0"));
+ assertThatThrownBy(this::readNetwork).hasMessageContaining("order_checksum");
+}
+
+@Test
+void refusesALinkerOfARetiredOperator() throws IOException {
+ admitNodes(Role.CONTROL, "a a b b c");
+ admitNodes(Role.AGGREGATOR, "d");
+ retireOperator("d");
+ assertThatThrownBy(() -> admitNodes(Role.LINKER, "d")).hasMessageContaining("may run only one of");
+}
+
+private void retireOperator(String operator) throws IOException {
+ authority.editNetwork(editor -> editor.retireOperator(operator));
+}
+
+private NetworkConfig readNetwork() {
     return NetworkConfig.read(authority.getNetworkFile());
   }
 

@@ -148,9 +148,8 @@ public static CompiledQuery compileQuery(String text) {
     return network;
   }
 
-  /** Returns the sum of all workers' counters with {@code name}. */
-  public double sumCounters(String name) {
-    return metrics.find(name).counters().stream().mapToDouble(Counter::count).sum();
+  /** Returns the sum of all workers' counters with {@code name} and {@code tags}. */
+public double sumCounters(String name, String... tags) { return metrics.find(name).tags(tags).counters().stream().mapToDouble(Counter::count).sum();
   }
 
   /** Returns the rounds of the longest lease and of the release of a finished query. */

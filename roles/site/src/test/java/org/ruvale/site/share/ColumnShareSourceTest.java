@@ -1,5 +1,7 @@
 package org.ruvale.site.share;
 
+import static com.google.common.collect.Iterables.getOnlyElement;
+import java.util.function.ToIntBiFunction;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.sharing.ColumnSharing.CHUNK_ROWS;
@@ -100,7 +102,31 @@ private static final List<String> COMMITTEE = List.of("a", "b", "c");
     assertThat(seeds).hasSize(6).doesNotHaveDuplicates();
   }
 
-  private static List<ByteString> listSeeds(
+  /** In these committees, d gets each of the three roles. */
+@Test
+void sharesOfDifferentCommitteesAreUnrelated() throws Exception {
+ var snapshot = loadColumns(ColumnShareSourceTest::computeCost, CHUNK_ROWS);
+ var source = new ColumnShareSource(Hashing.hmacSha256(new byte[32]), _ -> ByteString.EMPTY);
+ List<List<String>> committees = List.of(COMMITTEE, List.of("a", "b", "d"), List.of("a", "d", "c"), List.of("d", "b", "c"));
+ ToIntBiFunction<List<String>, List<String>> countCorrectRows = (seedCommittee, maskedCommittee) -> {
+   List<Integer> values = reconstructValues(
+     getOnlyElement(source.shareColumn(COST, snapshot, 0, CHUNK_ROWS, seedCommittee, seedCommittee.get(SEED_OPERATOR))).build(),
+     getOnlyElement(source.shareColumn(COST, snapshot, 0, CHUNK_ROWS, maskedCommittee, maskedCommittee.get((SEED_OPERATOR + 1) % 3))).build());
+   return (int) IntStream.range(0, CHUNK_ROWS).filter(row -> values.get(row) == computeCost(row)).count();
+ };
+ for (List<String> first : committees) {
+   for (List<String> second : committees) {
+     int correctCount = countCorrectRows.applyAsInt(first, second);
+     if (first.equals(second)) {
+       assertThat(correctCount).isEqualTo(CHUNK_ROWS);
+     } else {
+       assertThat(correctCount).isLessThan(5);
+     }
+   }
+ }
+}
+
+private static List<ByteString> listSeeds(
       RecordExpression column, ColumnStore.Snapshot snapshot, long watermark) {
     return shareColumn(
             column,

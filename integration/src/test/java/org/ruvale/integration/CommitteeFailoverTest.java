@@ -1,0 +1,103 @@
+package org.ruvale.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.ruvale.client.GatewayClient;
+import org.ruvale.cluster.NodeMonitor;
+import org.ruvale.cluster.NodeProcess;
+import org.ruvale.config.Role;
+import org.ruvale.node.Failpoints;
+import tools.jackson.databind.JsonNode;
+
+/** A network of four operators loses each in turn. Every project computes the query anew. */
+@Tag("cluster")
+class CommitteeFailoverTest {
+  private static final String QUERY =
+      """
+      index: {select: first, where: "start_date >= '2018-01-01'"}
+      variables:
+        cost: {aggregate: index, value: cost}
+        sex: {aggregate: index, value: sex}
+      group_by: {sex: sex}
+      measure: {type: mean, value: cost, min: 0, max: 20000}
+      epsilon: 1
+      """;
+
+  private static TestCluster cluster;
+  private static JsonNode expectedCells;
+  private static int projectCount;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        TestCluster.start(
+            "committees",
+            TestCluster.createOptions()
+                .setSites(List.of("north", "south"))
+                .setAggregatorOperatorCount(4)
+                .setNodeCount(Role.AGGREGATOR, 1)
+                .setNodeCount(Role.CONTROL, 3));
+    cluster.loadPopulation(5_000, 41);
+    cluster.admin.waitUntilPublished(Duration.ofMinutes(3));
+    expectedCells = runQuery(createProject());
+    assertThat(expectedCells.findValues("mean")).anyMatch(JsonNode::isNumber);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  /** The operator that has returned is the spare, so each pause hits a member. */
+  @Test
+  void answersWithTheSameNoiseWhileEachOperatorIsSilent() throws Exception {
+    for (NodeProcess worker : cluster.local.getNodes(Role.AGGREGATOR)) {
+      GatewayClient project = createProject();
+      worker.pause();
+      try {
+        assertThat(runQuery(project)).isEqualTo(expectedCells);
+      } finally {
+        worker.resume();
+      }
+    }
+  }
+
+  @Test
+  void finishesAPaidQueryWithOneDebitAfterAnOperatorHalts() throws Exception {
+    Path failpoints = Files.createDirectory(cluster.directory.resolve("failpoints"));
+    List<NodeProcess> workers = cluster.local.getNodes(Role.AGGREGATOR);
+    cluster.local.stop(workers);
+    for (NodeProcess worker : workers) {
+      worker.start(List.of(), List.of("-D" + Failpoints.DIRECTORY_PROPERTY + "=" + failpoints));
+    }
+    cluster.local.waitUntilReady(workers, Duration.ofMinutes(3), _ -> {});
+    Files.createFile(failpoints.resolve("aggregator.evaluated"));
+    GatewayClient project = createProject();
+    try {
+      assertThat(runQuery(project)).isEqualTo(expectedCells);
+      assertThat(workers).filteredOn(worker -> worker.findProcess().isEmpty()).hasSize(1);
+      assertThat(project.fetchProject().path("epsilon_spent").asDouble()).isOne();
+    } finally {
+      cluster.local.start(workers, Duration.ofMinutes(3), _ -> {});
+    }
+  }
+
+  private static GatewayClient createProject() throws Exception {
+    return cluster.createProject("study-" + projectCount++);
+  }
+
+  private static JsonNode runQuery(GatewayClient project) throws Exception {
+    return project.runQuery(QUERY).parseBody().required("cells");
+  }
+}
