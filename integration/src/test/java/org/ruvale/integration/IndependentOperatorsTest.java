@@ -1,11 +1,11 @@
 package org.ruvale.integration;
 
-import com.google.common.collect.Maps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.CommandResult.runCommand;
 import static org.ruvale.integration.CommandResult.runSuccessfully;
 import static org.ruvale.integration.CommandResult.runWithInput;
 
+import com.google.common.collect.Maps;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,9 +35,10 @@ class IndependentOperatorsTest {
   private static final String COUNT_QUERY =
       "{variables: {seen: {aggregate: exists}}, cohort: seen, measure: {type: count}, epsilon: 1000}";
 
-  private static final String NOISY_QUERY = "{variables: {visits: {aggregate: count}}, measure: {type: mean, value: visits * 1000, min: 0, max: 3000}, epsilon: 50}";
+  private static final String NOISY_QUERY =
+      "{variables: {visits: {aggregate: count}}, measure: {type: mean, value: visits * 1000, min: 0, max: 3000}, epsilon: 50}";
 
-@TempDir Path root;
+  @TempDir Path root;
   private final Map<String, Path> nodeDirectories = new LinkedHashMap<>();
   private final Map<String, Process> processes = new LinkedHashMap<>();
   private final Map<String, List<Object>> pendingCommands = new LinkedHashMap<>();
@@ -163,7 +164,16 @@ class IndependentOperatorsTest {
   private JsonNode runNoisyQuery(Path admin, String project) throws Exception {
     runSuccessfully("project", "create", "--profile", admin, project, "--epsilon", "100");
     String token = runSuccessfully("project", "token", "--profile", admin, project).output();
-    CommandResult result = runWithInput(NOISY_QUERY, "query", "--profile", createProfile(project, "--project", project, token), "--project", project, "--json", "-");
+    CommandResult result =
+        runWithInput(
+            NOISY_QUERY,
+            "query",
+            "--profile",
+            createProfile(project, "--project", project, token),
+            "--project",
+            project,
+            "--json",
+            "-");
     assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
     assertThat(result.parseOutput().at("/cells/0/mean").isNumber()).as(result.output()).isTrue();
     return result.parseOutput().path("cells");
@@ -242,7 +252,9 @@ class IndependentOperatorsTest {
     TestCluster.waitUntil(
         "all nodes are ready",
         Duration.ofMinutes(4),
-        () -> Maps.filterKeys(fetchStates(), processes::containsKey).values().stream().allMatch("ready"::equals));
+        () ->
+            Maps.filterKeys(fetchStates(), processes::containsKey).values().stream()
+                .allMatch("ready"::equals));
   }
 
   private Map<String, String> fetchStates() throws Exception {

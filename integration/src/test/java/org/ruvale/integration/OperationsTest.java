@@ -363,7 +363,9 @@ class OperationsTest {
       String project, String queryId, String column) {
     return SiteShareRequest.newBuilder()
         .setProject(project)
-        .setQueryId(queryId).addAllCommittee(cluster.admin.getNetwork().aggregatorOperators()).setWatermark(cluster.admin.getControl().readState().getHead("south").getRowCount())
+        .setQueryId(queryId)
+        .addAllCommittee(cluster.admin.getNetwork().aggregatorOperators())
+        .setWatermark(cluster.admin.getControl().readState().getHead("south").getRowCount())
         .addColumns(SiteColumnRequest.newBuilder().setColumn(column));
   }
 

@@ -35,10 +35,15 @@ final class ClusterInitCommand implements Callable<Integer> {
 
   @Mixin NetworkOptions networkOptions;
 
-  @Option(names = "--aggregator-operators", paramLabel = "N", defaultValue = "3", description = "3 (default), or 4, of which any three answer queries.")
+  @Option(
+      names = "--aggregator-operators",
+      paramLabel = "N",
+      defaultValue = "3",
+      description = "3 (default), or 4, of which any three answer queries.")
   int aggregatorOperatorCount;
 
-  @Option(names = "--standby-shares",
+  @Option(
+      names = "--standby-shares",
       split = ",",
       paramLabel = "SITE",
       description = "Sites that keep standby shares at the aggregators.")
@@ -71,7 +76,11 @@ final class ClusterInitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterOptions options = new ClusterOptions().setSites(sites).setFirstPort(firstPort).setAggregatorOperatorCount(aggregatorOperatorCount);
+    ClusterOptions options =
+        new ClusterOptions()
+            .setSites(sites)
+            .setFirstPort(firstPort)
+            .setAggregatorOperatorCount(aggregatorOperatorCount);
     networkOptions.applyTo(options);
     standbySites.forEach(options::enableStandbyShares);
     nodeCounts.forEach(options::setNodeCount);

@@ -1,8 +1,5 @@
 package org.ruvale.cluster;
 
-import org.ruvale.config.ConfigException;
-import org.ruvale.config.AggregatorOperators;
-import org.ruvale.config.Committee;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -18,6 +15,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.cluster.provision.CertificateAuthority;
+import org.ruvale.config.AggregatorOperators;
+import org.ruvale.config.Committee;
+import org.ruvale.config.ConfigException;
 import org.ruvale.config.ConfigFiles;
 import org.ruvale.config.LinkageSettings;
 import org.ruvale.config.NetworkConfig;
@@ -88,7 +88,8 @@ public final class ClusterOptions {
 
   public ClusterOptions setAggregatorOperatorCount(int count) {
     if (count < Committee.SIZE || count > AggregatorOperators.MAX_ACTIVE_COUNT) {
-      throw new ConfigException("the count of aggregator operators is " + count + ", expected 3 or 4");
+      throw new ConfigException(
+          "the count of aggregator operators is " + count + ", expected 3 or 4");
     }
     aggregatorOperatorCount = count;
     return this;
@@ -191,7 +192,8 @@ public final class ClusterOptions {
         List.of(),
         List.of(),
         List.of(),
-        null, NetworkConfig.computeOrderChecksum(List.of(), List.of(), Map.of()),
+        null,
+        NetworkConfig.computeOrderChecksum(List.of(), List.of(), Map.of()),
         List.of(),
         dictionary,
         new PrivacyLimits(

@@ -1,6 +1,5 @@
 package org.ruvale.cluster;
 
-import org.ruvale.config.Committee;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.ruvale.cluster.provision.NodeDirectory;
+import org.ruvale.config.Committee;
 import org.ruvale.config.ConfigException;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeConfig;
@@ -49,7 +49,7 @@ public record RestoreProcedure(AdminClient admin) {
       String phase,
       List<String> awaitedNodes,
       List<String> completeOperators,
-List<String> incompleteOperators,
+      List<String> incompleteOperators,
       List<String> outdatedWorkers,
       long recoveredDebits,
       long recoveredResults,
@@ -74,15 +74,18 @@ List<String> incompleteOperators,
     network
         .getNodes(Role.AGGREGATOR)
         .forEach(worker -> operatorsByWorker.put(worker.name(), worker.organization()));
-    Map<Boolean, List<String>> operatorsByCompleteness = network.aggregatorOperators().stream()
+    Map<Boolean, List<String>> operatorsByCompleteness =
+        network.aggregatorOperators().stream()
             .filter(operatorsByWorker::containsValue)
-            .collect(Collectors.partitioningBy(operator ->
-                Maps.filterValues(operatorsByWorker, operator::equals).keySet().stream()
-                    .allMatch(worker -> Restores.isJournalComplete(restore, worker))));
+            .collect(
+                Collectors.partitioningBy(operator ->
+                    Maps.filterValues(operatorsByWorker, operator::equals).keySet().stream()
+                        .allMatch(worker -> Restores.isJournalComplete(restore, worker))));
     return new Progress(
         Ascii.toLowerCase(restore.getPhase().name()),
         listAwaitedNodes(restore),
-        operatorsByCompleteness.getOrDefault(true, List.of()), operatorsByCompleteness.getOrDefault(false, List.of()),
+        operatorsByCompleteness.getOrDefault(true, List.of()),
+        operatorsByCompleteness.getOrDefault(false, List.of()),
         restore.getCompleteNodesList().stream()
             .filter(node ->
                 network.findNode(node).filter(found -> found.role() == Role.AGGREGATOR).isPresent())
@@ -96,10 +99,12 @@ List<String> incompleteOperators,
 
   /**
    * Waits for the reports of all nodes but {@code skippedNodes}, and lets the shufflers publish.
-   * Every released query was confirmed by workers of three operators, so all budgets are proven unless three are incomplete.
+   * Every released query was confirmed by workers of three operators, so all budgets are proven
+   * unless three are incomplete.
    *
    * @param confirmedWorkers outdated workers whose disks are not older copies
-   * @param mayExhaustBudgets with three incomplete operators, exhausts all budgets instead of failing
+   * @param mayExhaustBudgets with three incomplete operators, exhausts all budgets instead of
+   *     failing
    */
   public void endCollection(
       List<String> skippedNodes,

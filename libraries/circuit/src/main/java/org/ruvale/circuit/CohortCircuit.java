@@ -1,12 +1,10 @@
 package org.ruvale.circuit;
 
-import org.ruvale.mpc.noise.NoiseKeys;
 import static java.util.Objects.requireNonNull;
 import static org.ruvale.circuit.Stages.assignRoles;
 import static org.ruvale.circuit.Stages.deriveNoiseKeys;
 import static org.ruvale.circuit.Stages.finishStage;
 
-import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -17,9 +15,9 @@ import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.circuit.record.SelectionProgram;
 import org.ruvale.mpc.check.LocalReplay;
 import org.ruvale.mpc.check.SumChecksum;
+import org.ruvale.mpc.noise.NoiseKeys;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.CorruptShareException;
-import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.SharedPlane;
@@ -93,8 +91,7 @@ public final class CohortCircuit {
         LocalReplay.runProtocol(
             party,
             nested -> {
-              NoiseKeys keys =
-                  deriveNoiseKeys( plan, PADDING_LABEL, operatorKeys, layoutDigest);
+              NoiseKeys keys = deriveNoiseKeys(plan, PADDING_LABEL, operatorKeys, layoutDigest);
               return Padding.sample(
                   nested, keys, noise.scale(), noise.offset(), noise.width(), chunkCount);
             },

@@ -1,13 +1,11 @@
 package org.ruvale.circuit;
 
-import org.ruvale.mpc.noise.NoiseKeys;
 import static org.ruvale.circuit.Stages.assignRoles;
 import static org.ruvale.circuit.Stages.deriveNoiseKeys;
 import static org.ruvale.circuit.Stages.finishStage;
 
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
-import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -27,6 +25,7 @@ import org.ruvale.mpc.check.LocalReplay;
 import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.circuit.CircuitGoal;
 import org.ruvale.mpc.noise.DiscreteGaussian;
+import org.ruvale.mpc.noise.NoiseKeys;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
@@ -237,7 +236,7 @@ public final class QueryCircuit {
             nested ->
                 DiscreteGaussian.sampleEach(
                     nested,
-                    deriveNoiseKeys( plan, FIT_NOISE_LABEL, operatorKeys, dataDigest),
+                    deriveNoiseKeys(plan, FIT_NOISE_LABEL, operatorKeys, dataDigest),
                     sigmas));
     return finishStage(party, noise, EnumSet.of(SelfTest.NOISE, SelfTest.GAUSSIAN_NOISE));
   }

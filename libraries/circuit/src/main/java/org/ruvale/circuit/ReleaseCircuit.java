@@ -1,11 +1,9 @@
 package org.ruvale.circuit;
 
-import org.ruvale.mpc.noise.NoiseKeys;
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.ruvale.circuit.Stages.deriveNoiseKeys;
 import static org.ruvale.circuit.Stages.finishStage;
 
-import com.google.crypto.tink.util.SecretBytes;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +11,7 @@ import org.ruvale.circuit.release.ReleaseProgram;
 import org.ruvale.circuit.tally.TallyProgram;
 import org.ruvale.mpc.check.LocalReplay;
 import org.ruvale.mpc.check.SumChecksum;
+import org.ruvale.mpc.noise.NoiseKeys;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.selftest.SelfTest;
@@ -32,13 +31,13 @@ public final class ReleaseCircuit {
   }
 
   /**
-   * Returns additive shares of the noise of {@link #release}. It is a function of the three noise keys, the plan's digest and {@code epochContentDigest}, so it can be sampled beside
-   * the batches.
+   * Returns additive shares of the noise of {@link #release}. It is a function of the three noise
+   * keys, the plan's digest and {@code epochContentDigest}, so it can be sampled beside the
+   * batches.
    *
    * @param operatorKeys the two long-lived keys of this party's operator
    */
-  public long[] sampleReleaseNoise(
-      Party party, NoiseKeys operatorKeys, byte[] epochContentDigest) {
+  public long[] sampleReleaseNoise(Party party, NoiseKeys operatorKeys, byte[] epochContentDigest) {
     long[] noise =
         LocalReplay.computeSums(
             party,
@@ -46,7 +45,7 @@ public final class ReleaseCircuit {
                 new ReleaseProgram(plan)
                     .sampleNoise(
                         nested,
-                        deriveNoiseKeys( plan, NOISE_LABEL, operatorKeys, epochContentDigest)));
+                        deriveNoiseKeys(plan, NOISE_LABEL, operatorKeys, epochContentDigest)));
     return finishStage(party, noise, EnumSet.of(SelfTest.NOISE, SelfTest.GAUSSIAN_NOISE));
   }
 

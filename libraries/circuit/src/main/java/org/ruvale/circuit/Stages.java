@@ -1,14 +1,10 @@
 package org.ruvale.circuit;
 
-import com.google.common.primitives.Bytes;
-import org.ruvale.mpc.noise.NoiseKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hashing;
-import com.google.crypto.tink.InsecureSecretKeyAccess;
-import com.google.crypto.tink.util.SecretBytes;
+import com.google.common.primitives.Bytes;
 import java.util.Set;
-import org.ruvale.mpc.party.PairKeys;
+import org.ruvale.mpc.noise.NoiseKeys;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.selftest.SelfTest;
@@ -32,7 +28,9 @@ final class Stages {
   }
 
   /** Returns keys that are a function of the operators' keys and the other arguments alone. */
-  static NoiseKeys deriveNoiseKeys(Plan plan, String label, NoiseKeys operatorKeys, byte[] dataDigest) {
- return operatorKeys.deriveKeys(Bytes.concat(label.getBytes(UTF_8), plan.digest().asBytes(), dataDigest));
+  static NoiseKeys deriveNoiseKeys(
+      Plan plan, String label, NoiseKeys operatorKeys, byte[] dataDigest) {
+    return operatorKeys.deriveKeys(
+        Bytes.concat(label.getBytes(UTF_8), plan.digest().asBytes(), dataDigest));
   }
 }

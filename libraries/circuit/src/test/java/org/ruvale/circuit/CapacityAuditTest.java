@@ -1,9 +1,7 @@
 package org.ruvale.circuit;
 
-import org.ruvale.mpc.noise.NoiseKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.crypto.tink.util.SecretBytes;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -12,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.ruvale.mpc.noise.NoiseKeys;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.PairKeys;

@@ -1,6 +1,5 @@
 package org.ruvale.circuit;
 
-import org.ruvale.mpc.noise.NoiseKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.query.expression.Expressions.FALSE;
 
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.circuit.release.ReleaseProgram;
+import org.ruvale.mpc.noise.NoiseKeys;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.query.plan.Plan;
@@ -205,7 +205,10 @@ class PrivacyAuditTest {
               Arrays.fill(key, (byte) party.getIndex());
               long[] share = party.getIndex() == 0 ? totals : new long[totals.length];
               return program
-                  .evaluate(party, share, program.sampleNoise(party, new NoiseKeys(party.exchangeKeys(key))))
+                  .evaluate(
+                      party,
+                      share,
+                      program.sampleNoise(party, new NoiseKeys(party.exchangeKeys(key))))
                   .own();
             });
     return IntStream.range(0, shares.getFirst().length)

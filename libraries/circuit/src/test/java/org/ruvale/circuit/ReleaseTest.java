@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
 
-import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

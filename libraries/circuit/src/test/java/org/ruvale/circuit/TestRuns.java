@@ -1,25 +1,23 @@
 package org.ruvale.circuit;
 
-import org.ruvale.mpc.party.Peer;
-import org.ruvale.mpc.party.PairKeys;
-import java.util.function.IntUnaryOperator;
-import java.util.function.IntFunction;
-import java.util.Arrays;
-import org.ruvale.mpc.noise.NoiseKeys;
-import com.google.crypto.tink.InsecureSecretKeyAccess;
-import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.ruvale.circuit.QueryCircuit.SelectedChunk;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.circuit.compact.Route;
 import org.ruvale.circuit.compact.Route.ShuffleStage;
 import org.ruvale.mpc.check.SumChecksum;
+import org.ruvale.mpc.noise.NoiseKeys;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.InMemoryNetwork;
+import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
+import org.ruvale.mpc.party.Peer;
 import org.ruvale.query.plan.Plan;
 
 /** One party's steps before {@link QueryCircuit#evaluateJobs}. */
@@ -27,16 +25,20 @@ final class TestRuns {
   private TestRuns() {}
 
   static NoiseKeys createKeys(int partyIndex) {
- return createKeys(partyIndex, index -> index);
-}
+    return createKeys(partyIndex, index -> index);
+  }
 
-/** Returns a party's two of the three keys that {@code getKeyByte} gives. */
-static NoiseKeys createKeys(int partyIndex, IntUnaryOperator getKeyByte) {
- IntFunction<byte[]> createKey = index -> Arrays.copyOf(new byte[] {(byte) getKeyByte.applyAsInt(index)}, PairKeys.KEY_BYTES);
- return new NoiseKeys(new PairKeys(createKey.apply(partyIndex), createKey.apply(Peer.PREVIOUS.getIndex(partyIndex))));
-}
+  /** Returns a party's two of the three keys that {@code getKeyByte} gives. */
+  static NoiseKeys createKeys(int partyIndex, IntUnaryOperator getKeyByte) {
+    IntFunction<byte[]> createKey =
+        index ->
+            Arrays.copyOf(new byte[] {(byte) getKeyByte.applyAsInt(index)}, PairKeys.KEY_BYTES);
+    return new NoiseKeys(
+        new PairKeys(
+            createKey.apply(partyIndex), createKey.apply(Peer.PREVIOUS.getIndex(partyIndex))));
+  }
 
-static List<ChunkJob> planDenseJobs(Party party, QueryCircuit circuit, List<Chunk> chunks) {
+  static List<ChunkJob> planDenseJobs(Party party, QueryCircuit circuit, List<Chunk> chunks) {
     return circuit.getCohort().selectPersons(party, chunks, 0).stream()
         .map(selected -> ChunkJob.createDense(selected.chunk()))
         .toList();

@@ -24,14 +24,19 @@ public final class NetworkOrders {
     checkPrefix("sites", network.sites(), order.getSitesList());
     checkPrefix(
         "aggregator_operators", network.aggregatorOperators(), order.getAggregatorOperatorsList());
-    var differences = Maps.difference(network.getLaterShareIndexes(), order.getAggregatorShareIndexesMap()).entriesDiffering();
+    var differences =
+        Maps.difference(network.getLaterShareIndexes(), order.getAggregatorShareIndexesMap())
+            .entriesDiffering();
     if (!differences.isEmpty()) {
-      throw new ConfigException("the network description's aggregator_share_indexes differ from those of the stored data: " + differences);
+      throw new ConfigException(
+          "the network description's aggregator_share_indexes differ from those of the stored data: "
+              + differences);
     }
   }
 
   /**
-   * Returns the register write that records the members which {@code network} adds, if there are any.
+   * Returns the register write that records the members which {@code network} adds, if there are
+   * any.
    *
    * @param state unfiltered; an epoch's watermarks show the order of a network without the register
    * @throws ConfigException if {@code network} contradicts {@code state}
@@ -39,7 +44,8 @@ public final class NetworkOrders {
   public static Optional<ControlRegister> findUpdate(NetworkConfig network, NetworkState state) {
     checkOrder(network, state);
     NetworkOrder recorded = getOrder(state);
-    if (network.sites().size() <= recorded.getSitesCount() && network.aggregatorOperators().size() <= recorded.getAggregatorOperatorsCount()) {
+    if (network.sites().size() <= recorded.getSitesCount()
+        && network.aggregatorOperators().size() <= recorded.getAggregatorOperatorsCount()) {
       return Optional.empty();
     }
     if (state.findRegister(REGISTER_KEY).isEmpty()) {
@@ -56,7 +62,8 @@ public final class NetworkOrders {
             .setValue(
                 NetworkOrder.newBuilder()
                     .addAllSites(network.sites())
-                    .addAllAggregatorOperators(network.aggregatorOperators()).putAllAggregatorShareIndexes(network.getLaterShareIndexes())
+                    .addAllAggregatorOperators(network.aggregatorOperators())
+                    .putAllAggregatorShareIndexes(network.getLaterShareIndexes())
                     .build()
                     .toByteString())
             .build());

@@ -1,7 +1,5 @@
 package org.ruvale.engine;
 
-import org.ruvale.mpc.noise.NoiseKeys;
-import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -12,6 +10,7 @@ import org.ruvale.circuit.QueryCircuit.SelectedChunk;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.engine.layout.Chunk;
 import org.ruvale.engine.layout.Slice;
+import org.ruvale.mpc.noise.NoiseKeys;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.wire.ControlQuery;

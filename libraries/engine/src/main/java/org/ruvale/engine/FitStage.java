@@ -127,7 +127,8 @@ final class FitStage {
         isFirstTriple
             ? Optional.of(
                 runner.startLane(party ->
-                    circuit.sampleFitNoise(party, pass, runner.worker().getNoiseKeys(query), contentDigest)))
+                    circuit.sampleFitNoise(
+                        party, pass, runner.worker().getNoiseKeys(query), contentDigest)))
             : Optional.empty();
     long[] totals = sumTotals.get();
     return sumLinks.distributeWords(

@@ -80,7 +80,9 @@ final class LeaseSession {
     Optional<CompletableFuture<List<Padding>>> paddings =
         Optional.of(planner)
             .filter(CohortPlanner::hasCapacities)
-            .map(_ -> runner.startLane(party -> planner.samplePaddings(party, worker.getNoiseKeys(query))));
+            .map(_ ->
+                runner.startLane(
+                    party -> planner.samplePaddings(party, worker.getNoiseKeys(query))));
     InputPlan plan =
         runner.compute(() -> InputPlan.create(leased, query.circuit(), admission.inventory()));
     admission.reduceMemory(plan.missingBytes());

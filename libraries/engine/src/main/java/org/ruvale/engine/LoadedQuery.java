@@ -1,7 +1,5 @@
 package org.ruvale.engine;
 
-import org.ruvale.config.NodeDescriptor;
-import org.ruvale.config.Committee;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
@@ -13,7 +11,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.ruvale.circuit.QueryCircuit;
+import org.ruvale.config.Committee;
 import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
 import org.ruvale.engine.column.Column;
 import org.ruvale.engine.schedule.QueryAge;
 import org.ruvale.query.CompiledQuery;
@@ -30,7 +30,9 @@ import org.ruvale.wire.ControlWatermark;
  * @param digest equal on all workers of the attempt, or else it fails
  */
 public record LoadedQuery(
-    AggregatorEvaluateRequest request, Committee committee, Plan plan,
+    AggregatorEvaluateRequest request,
+    Committee committee,
+    Plan plan,
     ControlEpoch epoch,
     CompiledQuery compiled,
     QueryCircuit circuit,
@@ -44,7 +46,7 @@ public record LoadedQuery(
       ControlEpoch epoch,
       NetworkConfig network,
       NodeDescriptor self) {
-Committee committee = Assignment.getCommittee(request, self, network);
+    Committee committee = Assignment.getCommittee(request, self, network);
     Plan plan = compiled.plan();
     List<ControlWatermark> watermarks = new ArrayList<>();
     BitSet excludedSites = new BitSet();
@@ -66,7 +68,9 @@ Committee committee = Assignment.getCommittee(request, self, network);
             .putString(excludedSites.toString(), UTF_8)
             .putBytes(request.toByteArray())
             .hash();
-    return new LoadedQuery(request, committee,
+    return new LoadedQuery(
+        request,
+        committee,
         plan,
         epoch,
         compiled,

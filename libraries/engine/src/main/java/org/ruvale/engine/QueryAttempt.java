@@ -1,6 +1,5 @@
 package org.ruvale.engine;
 
-import org.ruvale.wire.AggregatorEvaluateRequest;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.ruvale.trace.Span;
 import org.ruvale.transport.SessionFailure;
 import org.ruvale.transport.SessionLinks;
 import org.ruvale.wire.AggregatorCommand;
+import org.ruvale.wire.AggregatorEvaluateRequest;
 import org.ruvale.wire.AggregatorEvent;
 import org.ruvale.wire.AggregatorFailure.Kind;
 import org.ruvale.wire.AggregatorLease;
@@ -109,7 +109,9 @@ public final class QueryAttempt {
           List<NodeDescriptor> rowOwners =
               lease.getRowOwnersList().stream()
                   .map(x ->
-                      Assignment.getWorker(session.assignment().committee(), x,
+                      Assignment.getWorker(
+                          session.assignment().committee(),
+                          x,
                           session.assignment().partyIndex(),
                           worker.self(),
                           worker.network().get()))
@@ -151,7 +153,8 @@ public final class QueryAttempt {
       long id, List<AggregatorTriple> triples, Function<Session, Runnable> createSteps) {
     Session session;
     try {
-      Assignment assignment = Assignment.create(request, triples, worker.self(), worker.network().get());
+      Assignment assignment =
+          Assignment.create(request, triples, worker.self(), worker.network().get());
       session = Session.open(worker, id, assignment, request.getQueryId());
     } catch (SessionFailure e) {
       sendFailure(id, e);

@@ -17,7 +17,6 @@ import org.ruvale.engine.column.SliceShareCache;
 import org.ruvale.engine.column.SliceShareCache.Entry;
 import org.ruvale.engine.layout.Slice;
 import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.wire.ControlEpoch;
 import org.ruvale.wire.ControlWatermark;
 
 /**
@@ -53,13 +52,14 @@ final class ShareInventory {
   }
 
   /**
-   * Each committee has its own shares. A segment can outlive a site's exclusion from the network. The site's rows in it are then not
-   * fetched, so those shares must not answer an epoch in which the rows are live.
+   * Each committee has its own shares. A segment can outlive a site's exclusion from the network.
+   * The site's rows in it are then not fetched, so those shares must not answer an epoch in which
+   * the rows are live.
    */
   private static HashCode addContext(HashCode item, LoadedQuery query) {
     Hasher hasher = Hashing.sha256().newHasher().putBytes(item.asBytes());
     hasher.putString(query.committee().getName(), UTF_8).putByte((byte) 0);
-query.epoch().getWatermarksList().stream()
+    query.epoch().getWatermarksList().stream()
         .filter(ControlWatermark::getExcluded)
         .forEach(site -> hasher.putString(site.getSite(), UTF_8).putByte((byte) 0));
     return hasher.hash();

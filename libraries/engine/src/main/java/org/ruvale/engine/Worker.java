@@ -1,8 +1,5 @@
 package org.ruvale.engine;
 
-import org.ruvale.mpc.noise.Substitution;
-import org.ruvale.mpc.noise.NoiseKeys;
-import com.google.crypto.tink.util.SecretBytes;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -10,6 +7,8 @@ import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.engine.column.SliceShareCache;
 import org.ruvale.engine.schedule.Scheduler;
+import org.ruvale.mpc.noise.NoiseKeys;
+import org.ruvale.mpc.noise.Substitution;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.transport.SessionFailure;
 import org.slf4j.Logger;
@@ -42,11 +41,12 @@ public record Worker(
   }
 
   NoiseKeys getNoiseKeys(LoadedQuery query) {
- return new NoiseKeys(noiseKeys.getKeys(), Substitution.create(query.committee().shareIndexes()));
-}
+    return new NoiseKeys(
+        noiseKeys.getKeys(), Substitution.create(query.committee().shareIndexes()));
+  }
 
-/**
- * Returns what the peers and the gateway are told of an error, whose details stay in the log. A
+  /**
+   * Returns what the peers and the gateway are told of an error, whose details stay in the log. A
    * corrupt share empties the caches, so that the rerun has fresh shares on all three workers.
    */
   public SessionFailure handleFailure(Throwable error) {

@@ -88,10 +88,13 @@ class CommitteeTest {
       leases.forEach(
           lease -> assertThat(attempt.awaitOutcome(lease)).allMatch(AggregatorEvent::hasEvaluated));
       listTriples(first).forEach(triple -> cluster.getNetwork().killWorker(triple.getFirst()));
-      assertThat(attempt.awaitOutcome(attempt.startRelease(leases))).allMatch(AggregatorEvent::hasFailure);
+      assertThat(attempt.awaitOutcome(attempt.startRelease(leases)))
+          .allMatch(AggregatorEvent::hasFailure);
     }
-    assertThat(cluster.sumCounters("ruvale.aggregator.chunks", "route", "dense")).as("some chunks are compacted").isLessThan(cluster.sumCounters("ruvale.aggregator.chunks"));
-assertThat(committees.getLast().operators()).containsExactly("d", "b", "c");
+    assertThat(cluster.sumCounters("ruvale.aggregator.chunks", "route", "dense"))
+        .as("some chunks are compacted")
+        .isLessThan(cluster.sumCounters("ruvale.aggregator.chunks"));
+    assertThat(committees.getLast().operators()).containsExactly("d", "b", "c");
     assertThat(runQuery(COMPACTED_RATE, committees.getLast())).isEqualTo(expected);
   }
 
@@ -109,7 +112,8 @@ assertThat(committees.getLast().operators()).containsExactly("d", "b", "c");
 
   @Test
   void refusesATripleOfAnotherCommitteeThanItsAttempts() {
-    try (SimulatedAttempt attempt = cluster.startAttempt(createRequest(COUNT, committees.getFirst()))) {
+    try (SimulatedAttempt attempt =
+        cluster.startAttempt(createRequest(COUNT, committees.getFirst()))) {
       List<NodeDescriptor> triple = listTriples(committees.get(1)).getFirst();
       assertThatThrownBy(() -> attempt.grantLease(triple, selectTasks(1, 0)))
           .hasMessage("INVALID_ARGUMENT: d-0 is not a worker of c");
@@ -131,14 +135,16 @@ assertThat(committees.getLast().operators()).containsExactly("d", "b", "c");
     return cluster.runQuery(createRequest(query, committee), listTriples(committee));
   }
 
-  private static AggregatorEvaluateRequest.Builder createRequest(String query, Committee committee) {
+  private static AggregatorEvaluateRequest.Builder createRequest(
+      String query, Committee committee) {
     return SimulatedCluster.createRequest(query)
         .setCommittee(AggregatorCommittee.newBuilder().addAllOperators(committee.operators()));
   }
 
   private static List<List<NodeDescriptor>> listTriples(Committee committee) {
     return List.of(0, 1).stream()
-        .map(index -> committee.operators().stream().map(operator -> getWorker(operator, index)).toList())
+        .map(index ->
+            committee.operators().stream().map(operator -> getWorker(operator, index)).toList())
         .toList();
   }
 }

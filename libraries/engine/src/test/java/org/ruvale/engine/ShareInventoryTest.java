@@ -1,6 +1,5 @@
 package org.ruvale.engine;
 
-import org.ruvale.config.Committee;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.HashCode;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.ruvale.config.Committee;
 import org.ruvale.engine.column.Column;
 import org.ruvale.engine.column.SliceShareCache;
 import org.ruvale.engine.layout.Chunk;
@@ -46,7 +46,17 @@ class ShareInventoryTest {
     return new ShareInventory(
         cache,
         new LeasedChunks(
-            new LoadedQuery(null, new Committee(List.of("a", "b", "c"), List.of(0, 1, 2)), null, epoch.build(), null, null, columns, null, new BitSet(), null),
+            new LoadedQuery(
+                null,
+                new Committee(List.of("a", "b", "c"), List.of(0, 1, 2)),
+                null,
+                epoch.build(),
+                null,
+                null,
+                columns,
+                null,
+                new BitSet(),
+                null),
             chunks,
             1,
             64,

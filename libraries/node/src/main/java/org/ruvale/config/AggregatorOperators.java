@@ -1,10 +1,8 @@
 package org.ruvale.config;
 
-import java.util.stream.Collectors;
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -15,12 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * A network's aggregator operators, and the committees that they form. An operator with share index
- * i holds the noise keys i and i - 1, and never the third. See
- * docs/design/committees.md.
+ * i holds the noise keys i and i - 1, and never the third. See docs/design/committees.md.
  */
 public final class AggregatorOperators {
   public static final int MAX_ACTIVE_COUNT = Committee.SIZE + 1;
@@ -28,8 +27,8 @@ public final class AggregatorOperators {
   private final List<String> admitted;
   private final Map<String, Integer> laterShareIndexes;
   private final Map<String, List<NodeDescriptor>> workersByOperator;
-private final List<String> active;
-private final Supplier<List<Committee>> committees = Suppliers.memoize(this::formCommittees);
+  private final List<String> active;
+  private final Supplier<List<Committee>> committees = Suppliers.memoize(this::formCommittees);
 
   /**
    * Creates the view of a network description.
@@ -41,8 +40,11 @@ private final Supplier<List<Committee>> committees = Suppliers.memoize(this::for
       List<String> admitted, Map<String, Integer> laterShareIndexes, List<NodeDescriptor> nodes) {
     this.admitted = admitted;
     this.laterShareIndexes = laterShareIndexes;
-    workersByOperator = nodes.stream().filter(node -> node.role() == Role.AGGREGATOR).collect(Collectors.groupingBy(NodeDescriptor::organization));
-active = admitted.stream().filter(workersByOperator::containsKey).toList();
+    workersByOperator =
+        nodes.stream()
+            .filter(node -> node.role() == Role.AGGREGATOR)
+            .collect(Collectors.groupingBy(NodeDescriptor::organization));
+    active = admitted.stream().filter(workersByOperator::containsKey).toList();
   }
 
   /** Returns the operators that have workers, in the order of admission. The others are retired. */
@@ -85,10 +87,10 @@ active = admitted.stream().filter(workersByOperator::containsKey).toList();
 
   /** Returns all committees, those without a substitute first. */
   public List<Committee> listCommittees() {
- return committees.get();
-}
+    return committees.get();
+  }
 
-private List<Committee> formCommittees() {
+  private List<Committee> formCommittees() {
     return Sets.combinations(new LinkedHashSet<>(active), Committee.SIZE).stream()
         .map(this::formCommittee)
         .sorted(Comparator.comparing(committee -> committee.findSubstitute().isPresent()))

@@ -103,7 +103,8 @@ public final class NetworkValidator {
         NetworkConfig.FORMAT_VERSION);
     check(
         (network.formatVersion() == 1 && network.orderChecksum() == null)
-            || NetworkConfig.computeOrderChecksum(network.sites(), network.aggregatorOperators(), network.getLaterShareIndexes())
+            || NetworkConfig.computeOrderChecksum(
+                    network.sites(), network.aggregatorOperators(), network.getLaterShareIndexes())
                 .equals(network.orderChecksum()),
         "sites and aggregator_operators do not match order_checksum. Stored data refers to their order: undo the edit, and add members only with 'ruvale network admit'");
   }
@@ -129,15 +130,21 @@ public final class NetworkValidator {
     check(
         operators.listActive().size() <= AggregatorOperators.MAX_ACTIVE_COUNT,
         "%s run aggregator nodes, expected at most %d organizations. Run 'ruvale network retire-operator' first",
-        operators.listActive(), AggregatorOperators.MAX_ACTIVE_COUNT);
+        operators.listActive(),
+        AggregatorOperators.MAX_ACTIVE_COUNT);
     for (String operator : network.aggregatorOperators()) {
       int shareIndex = operators.getShareIndex(operator);
-      check(shareIndex >= 0 && shareIndex < Committee.SIZE, "aggregator_share_indexes needs a value from 0 to 2 for %s", operator);
+      check(
+          shareIndex >= 0 && shareIndex < Committee.SIZE,
+          "aggregator_share_indexes needs a value from 0 to 2 for %s",
+          operator);
     }
     for (int shareIndex = 0; shareIndex < Committee.SIZE; shareIndex++) {
-      check(operators.listActive(shareIndex).size() < Committee.SIZE,
+      check(
+          operators.listActive(shareIndex).size() < Committee.SIZE,
           "%s all have share index %d, so together they lack a noise key",
-          operators.listActive(shareIndex), shareIndex);
+          operators.listActive(shareIndex),
+          shareIndex);
     }
   }
 
@@ -196,13 +203,18 @@ public final class NetworkValidator {
     check(count >= minimum, "%d %s nodes, expected at least %d", count, role.getLabel(), minimum);
   }
 
-  /** Sites, the linkage operator, and shuffler and aggregator operators must be disjoint. A retired operator still knows the layouts. */
+  /**
+   * Sites, the linkage operator, and shuffler and aggregator operators must be disjoint. A retired
+   * operator still knows the layouts.
+   */
   private void checkTrustBoundaries() {
     Set<String> seen = new HashSet<>();
     Stream.of(
             getOperators(Role.SITE),
             getOperators(Role.LINKER),
-            Sets.union(getOperators(Role.SHUFFLER, Role.AGGREGATOR), Set.copyOf(network.aggregatorOperators())))
+            Sets.union(
+                getOperators(Role.SHUFFLER, Role.AGGREGATOR),
+                Set.copyOf(network.aggregatorOperators())))
         .flatMap(Set::stream)
         .forEach(organization ->
             check(

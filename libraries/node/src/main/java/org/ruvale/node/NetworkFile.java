@@ -1,10 +1,10 @@
 package org.ruvale.node;
 
-import java.util.Collections;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Collections;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.ruvale.config.ConfigException;
@@ -86,8 +86,11 @@ final class NetworkFile implements Supplier<NetworkConfig> {
       throw new ConfigException("sites may only be appended");
     }
     if (Collections.indexOfSubList(next.aggregatorOperators(), current.aggregatorOperators()) != 0
-        || !next.getLaterShareIndexes().entrySet().containsAll(current.getLaterShareIndexes().entrySet())) {
-      throw new ConfigException("aggregator_operators may only be appended, and keep their share indexes");
+        || !next.getLaterShareIndexes()
+            .entrySet()
+            .containsAll(current.getLaterShareIndexes().entrySet())) {
+      throw new ConfigException(
+          "aggregator_operators may only be appended, and keep their share indexes");
     }
   }
 }

@@ -31,7 +31,12 @@ final class NoiseKeyExchange implements NoiseKeySource, AutoCloseable {
   NoiseKeyExchange(NodeContext context, ControlClient control) {
     this.control = control;
     workerName = context.self().name();
-    store = new NoiseKeyStore(context.self().organization(), context.keys(), context::network, context.dataDirectory());
+    store =
+        new NoiseKeyStore(
+            context.self().organization(),
+            context.keys(),
+            context::network,
+            context.dataDirectory());
   }
 
   void start() {
@@ -49,7 +54,9 @@ final class NoiseKeyExchange implements NoiseKeySource, AutoCloseable {
 
   @Override
   public PairKeys getKeys() {
-    return store.findKeys().orElseThrow(() -> SessionFailure.forWorker(workerName, "has not received its noise keys"));
+    return store
+        .findKeys()
+        .orElseThrow(() -> SessionFailure.forWorker(workerName, "has not received its noise keys"));
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import org.ruvale.config.Committee;
 import org.ruvale.config.ConfigException;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.file.AtomicFiles;
@@ -25,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * An operator's two of the network's three noise keys. Key i derives from the secret of the i-th
- * admitted operator. Each holder wraps its keys to the other operators that are entitled to them, in
- * a register of control. A file restores that register after a restore of control. See
+ * admitted operator. Each holder wraps its keys to the other operators that are entitled to them,
+ * in a register of control. A file restores that register after a restore of control. See
  * docs/design/committees.md.
  */
 final class NoiseKeyStore {
@@ -43,7 +42,11 @@ final class NoiseKeyStore {
   private final Map<Integer, SecretBytes> keysByIndex = new ConcurrentHashMap<>();
   private boolean isStored;
 
-  NoiseKeyStore(String operator, OrganizationKeys organizationKeys, Supplier<NetworkConfig> network, Path dataDirectory) {
+  NoiseKeyStore(
+      String operator,
+      OrganizationKeys organizationKeys,
+      Supplier<NetworkConfig> network,
+      Path dataDirectory) {
     this.operator = operator;
     this.organizationKeys = organizationKeys;
     this.network = network;
@@ -82,8 +85,12 @@ final class NoiseKeyStore {
       for (int index : listKeyIndexes(operators.getShareIndex(recipient))) {
         SecretBytes key = keysByIndex.get(index);
         if (key != null && findWrappedKey(register, recipient, index).isEmpty()) {
-          byte[] wrapped = OrganizationKeys.wrapKey(config.getOrganization(recipient), key, getPurpose(index));
-          next.addKeysBuilder().setOperator(recipient).setKeyIndex(index).setCiphertext(ByteString.copyFrom(wrapped));
+          byte[] wrapped =
+              OrganizationKeys.wrapKey(config.getOrganization(recipient), key, getPurpose(index));
+          next.addKeysBuilder()
+              .setOperator(recipient)
+              .setKeyIndex(index)
+              .setCiphertext(ByteString.copyFrom(wrapped));
         }
       }
     }
@@ -102,11 +109,16 @@ final class NoiseKeyStore {
     for (int index : listKeyIndexes(shareIndex)) {
       findWrappedKey(register, operator, index)
           .ifPresent(wrapped ->
-              keysByIndex.computeIfAbsent(index, _ -> organizationKeys.unwrapKey(wrapped.getCiphertext().toByteArray(), getPurpose(index))));
+              keysByIndex.computeIfAbsent(
+                  index,
+                  _ ->
+                      organizationKeys.unwrapKey(
+                          wrapped.getCiphertext().toByteArray(), getPurpose(index))));
     }
   }
 
-  private static Optional<WrappedKey> findWrappedKey(AggregatorNoiseKeys register, String recipient, int keyIndex) {
+  private static Optional<WrappedKey> findWrappedKey(
+      AggregatorNoiseKeys register, String recipient, int keyIndex) {
     return register.getKeysList().stream()
         .filter(key -> key.getOperator().equals(recipient) && key.getKeyIndex() == keyIndex)
         .findFirst();

@@ -1,10 +1,7 @@
 package org.ruvale.aggregator;
 
-import org.ruvale.mpc.party.PairKeys;
-import org.ruvale.mpc.noise.NoiseKeys;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
-import com.google.crypto.tink.util.SecretBytes;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,7 +18,9 @@ import org.ruvale.circuit.QueryCircuit.SelectedChunk;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.engine.layout.PermutationWarmUp;
+import org.ruvale.mpc.noise.NoiseKeys;
 import org.ruvale.mpc.party.InMemoryNetwork;
+import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.selftest.SelfTest;

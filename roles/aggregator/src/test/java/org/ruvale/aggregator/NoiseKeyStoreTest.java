@@ -60,7 +60,9 @@ class NoiseKeyStoreTest {
     }
     assertThat(active).doesNotContainAnyElementsOf(FOUNDERS);
     for (String operator : keysByOperator.keySet()) {
-      assertThat(register.getKeysList()).filteredOn(key -> key.getOperator().equals(operator)).hasSize(2);
+      assertThat(register.getKeysList())
+          .filteredOn(key -> key.getOperator().equals(operator))
+          .hasSize(2);
     }
   }
 
@@ -94,7 +96,11 @@ class NoiseKeyStoreTest {
     int shareIndex = createNetwork().getOperators().getShareIndex(operator);
     List<byte[]> expected =
         Stream.of(shareIndex, (shareIndex + 2) % 3)
-            .map(index -> keysByOperator.get(FOUNDERS.get(index)).deriveKey("operator noise key").toByteArray(InsecureSecretKeyAccess.get()))
+            .map(index ->
+                keysByOperator
+                    .get(FOUNDERS.get(index))
+                    .deriveKey("operator noise key")
+                    .toByteArray(InsecureSecretKeyAccess.get()))
             .toList();
     assertThat(readStreams(stores.get(operator).findKeys().orElseThrow()))
         .isEqualTo(readStreams(new PairKeys(expected.getFirst(), expected.getLast())));
@@ -124,7 +130,10 @@ class NoiseKeyStoreTest {
 
   private void startWorker(String operator) throws IOException {
     Path dataDirectory = Files.createDirectories(directory.resolve(operator));
-    stores.put(operator, new NoiseKeyStore(operator, keysByOperator.get(operator), this::createNetwork, dataDirectory));
+    stores.put(
+        operator,
+        new NoiseKeyStore(
+            operator, keysByOperator.get(operator), this::createNetwork, dataDirectory));
   }
 
   private NetworkConfig createNetwork() {
@@ -134,12 +143,16 @@ class NoiseKeyStoreTest {
         "",
         List.of(),
         null,
-        active.stream().map(name -> new Organization(name, keysByOperator.get(name).getPublicKey(), null)).toList(),
+        active.stream()
+            .map(name -> new Organization(name, keysByOperator.get(name).getPublicKey(), null))
+            .toList(),
         List.of(),
         List.copyOf(keysByOperator.keySet()),
         shareIndexes,
         null,
-        active.stream().map(name -> new NodeDescriptor(name, Role.AGGREGATOR, name, "", 0)).toList(),
+        active.stream()
+            .map(name -> new NodeDescriptor(name, Role.AGGREGATOR, name, "", 0))
+            .toList(),
         DataDictionary.DEFAULT,
         PrivacyLimits.DEFAULT,
         LinkageSettings.DEFAULT,

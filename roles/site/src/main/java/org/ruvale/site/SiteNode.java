@@ -1,6 +1,5 @@
 package org.ruvale.site;
 
-import org.ruvale.config.Committee;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.toMap;
 
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import org.ruvale.config.Committee;
 import org.ruvale.config.ConfigException;
 import org.ruvale.config.LinkageSettings;
 import org.ruvale.config.NodeDescriptor;
@@ -108,7 +108,9 @@ public final class SiteNode implements RoleServer {
     settings = context.getSettings(SiteSettings.DEFAULT);
     InputFormat format = parseSettings(settings::toInputFormat);
     secrets =
-        SiteSecrets.derive(context.keys()::deriveKey, context.network().aggregatorOperators().subList(0, Committee.SIZE));
+        SiteSecrets.derive(
+            context.keys()::deriveKey,
+            context.network().aggregatorOperators().subList(0, Committee.SIZE));
     directory = new SiteDirectory(context.dataDirectory());
     store =
         new ReplicatedStore(

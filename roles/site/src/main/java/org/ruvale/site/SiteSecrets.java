@@ -35,8 +35,9 @@ public record SiteSecrets(
    * Derives the functions.
    *
    * @param deriveKey returns an independent key for each purpose
-   * @param operators the first three aggregator operators, whose order decides who has which standby share
-*/
+   * @param operators the first three aggregator operators, whose order decides who has which
+   *     standby share
+   */
   public static SiteSecrets derive(
       Function<String, SecretBytes> deriveKey, List<String> operators) {
     Function<String, HashFunction> derive = deriveKey.andThen(SecretKeys::createHmac);

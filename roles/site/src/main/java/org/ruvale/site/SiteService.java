@@ -155,7 +155,10 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
   private void sendShares(
       SiteShareRequest request, Principal caller, Consumer<SiteShareResponse> sink) {
     List<String> committee = request.getCommitteeList();
-    checkRequest(committee.contains(caller.organization()) && context.network().getOperators().findCommittee(committee).isPresent(), "committee is none of the network's that has the caller");
+    checkRequest(
+        committee.contains(caller.organization())
+            && context.network().getOperators().findCommittee(committee).isPresent(),
+        "committee is none of the network's that has the caller");
     long watermark = request.getWatermark();
     ColumnStore.Snapshot snapshot =
         follower
@@ -182,7 +185,13 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
     for (int index = 0; index < columns.size(); index++) {
       int firstChunk = request.getColumns(index).getFirstChunk();
       Iterable<SiteColumnChunk.Builder> chunks =
-          shares.shareColumn(columns.get(index), snapshot, firstChunk, watermark, committee, caller.organization());
+          shares.shareColumn(
+              columns.get(index),
+              snapshot,
+              firstChunk,
+              watermark,
+              committee,
+              caller.organization());
       for (SiteColumnChunk.Builder chunk : chunks) {
         message.addChunks(chunk.setColumnIndex(index));
         messageBytes += chunk.getMaskedPlanes().size();

@@ -1,16 +1,16 @@
 package org.ruvale.cluster.provision;
 
-import org.ruvale.config.AggregatorOperators;
-import org.ruvale.config.Committee;
-import java.util.TreeMap;
-import java.util.Map;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.config.AggregatorOperators;
+import org.ruvale.config.Committee;
 import org.ruvale.config.ConfigException;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
@@ -39,7 +39,7 @@ public final class NetworkEditor {
     sites = new ArrayList<>(base.sites());
     aggregatorOperators = new ArrayList<>(base.aggregatorOperators());
     shareIndexes = new TreeMap<>(base.getLaterShareIndexes());
-nodes = new ArrayList<>(base.nodes());
+    nodes = new ArrayList<>(base.nodes());
   }
 
   /** Adds the requesting node, or updates its address when it renews its certificate. */
@@ -61,9 +61,9 @@ nodes = new ArrayList<>(base.nodes());
     }
     if (node.role() == Role.AGGREGATOR && !aggregatorOperators.contains(node.organization())) {
       if (aggregatorOperators.size() >= Committee.SIZE) {
- shareIndexes.put(node.organization(), getOperators().chooseShareIndex());
-}
-aggregatorOperators.add(node.organization());
+        shareIndexes.put(node.organization(), getOperators().chooseShareIndex());
+      }
+      aggregatorOperators.add(node.organization());
     }
   }
 
@@ -75,10 +75,12 @@ aggregatorOperators.add(node.organization());
   public void retireOperator(String operator) {
     List<String> active = getOperators().listActive();
     if (!active.contains(operator)) {
-      throw new ConfigException("%s runs no aggregator node; the operators are %s".formatted(operator, active));
+      throw new ConfigException(
+          "%s runs no aggregator node; the operators are %s".formatted(operator, active));
     }
     if (active.size() <= Committee.SIZE) {
-throw new ConfigException("queries need three operators: admit a fourth before you retire " + operator);
+      throw new ConfigException(
+          "queries need three operators: admit a fourth before you retire " + operator);
     }
     nodes.removeAll(base.getNodes(Role.AGGREGATOR, operator));
   }
@@ -124,7 +126,7 @@ throw new ConfigException("queries need three operators: admit a fourth before y
         List.copyOf(sites),
         List.copyOf(aggregatorOperators),
         shareIndexes.isEmpty() ? null : new TreeMap<>(shareIndexes),
-NetworkConfig.computeOrderChecksum(sites, aggregatorOperators, shareIndexes),
+        NetworkConfig.computeOrderChecksum(sites, aggregatorOperators, shareIndexes),
         List.copyOf(nodes),
         base.dictionary(),
         base.privacy(),

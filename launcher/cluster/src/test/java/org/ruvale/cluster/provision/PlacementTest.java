@@ -1,7 +1,5 @@
 package org.ruvale.cluster.provision;
 
-import org.ruvale.config.Committee;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.cluster.ClusterOptions;
+import org.ruvale.config.Committee;
 import org.ruvale.config.ConfigFiles;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
@@ -95,37 +95,41 @@ class PlacementTest {
   }
 
   @Test
-void admitsAFourthOperatorAndRetiresOneOfFour() throws IOException {
- admitNodes(Role.CONTROL, "a a b b c");
- assertThatThrownBy(() -> retireOperator("a")).hasMessageContaining("admit a fourth");
- admitNodes(Role.AGGREGATOR, "d d");
- assertThatThrownBy(() -> admitNodes(Role.AGGREGATOR, "e")).hasMessageContaining("at most 4");
- assertThatThrownBy(() -> retireOperator("north")).hasMessageContaining("runs no aggregator node");
- retireOperator("b");
- assertThat(readNetwork().revokedCertificates()).hasSize(1);
- assertThat(readNetwork().getNodes(Role.CONTROL, "b")).hasSize(2);
- admitNodes(Role.AGGREGATOR, "e");
- assertThat(readNetwork().getOperators().listCommittees()).extracting(Committee::getName).containsExactlyInAnyOrder("a e c", "a e d", "a d c", "d e c");
- assertThat(readNetwork().aggregatorShareIndexes()).isEqualTo(Map.of("d", 2, "e", 1));
+  void admitsAFourthOperatorAndRetiresOneOfFour() throws IOException {
+    admitNodes(Role.CONTROL, "a a b b c");
+    assertThatThrownBy(() -> retireOperator("a")).hasMessageContaining("admit a fourth");
+    admitNodes(Role.AGGREGATOR, "d d");
+    assertThatThrownBy(() -> admitNodes(Role.AGGREGATOR, "e")).hasMessageContaining("at most 4");
+    assertThatThrownBy(() -> retireOperator("north"))
+        .hasMessageContaining("runs no aggregator node");
+    retireOperator("b");
+    assertThat(readNetwork().revokedCertificates()).hasSize(1);
+    assertThat(readNetwork().getNodes(Role.CONTROL, "b")).hasSize(2);
+    admitNodes(Role.AGGREGATOR, "e");
+    assertThat(readNetwork().getOperators().listCommittees())
+        .extracting(Committee::getName)
+        .containsExactlyInAnyOrder("a e c", "a e d", "a d c", "d e c");
+    assertThat(readNetwork().aggregatorShareIndexes()).isEqualTo(Map.of("d", 2, "e", 1));
 
- Path file = authority.getNetworkFile();
- Files.writeString(file, Files.readString(file).replace("  e: 1", "  e: 0"));
- assertThatThrownBy(this::readNetwork).hasMessageContaining("order_checksum");
-}
+    Path file = authority.getNetworkFile();
+    Files.writeString(file, Files.readString(file).replace("  e: 1", "  e: 0"));
+    assertThatThrownBy(this::readNetwork).hasMessageContaining("order_checksum");
+  }
 
-@Test
-void refusesALinkerOfARetiredOperator() throws IOException {
- admitNodes(Role.CONTROL, "a a b b c");
- admitNodes(Role.AGGREGATOR, "d");
- retireOperator("d");
- assertThatThrownBy(() -> admitNodes(Role.LINKER, "d")).hasMessageContaining("may run only one of");
-}
+  @Test
+  void refusesALinkerOfARetiredOperator() throws IOException {
+    admitNodes(Role.CONTROL, "a a b b c");
+    admitNodes(Role.AGGREGATOR, "d");
+    retireOperator("d");
+    assertThatThrownBy(() -> admitNodes(Role.LINKER, "d"))
+        .hasMessageContaining("may run only one of");
+  }
 
-private void retireOperator(String operator) throws IOException {
- authority.editNetwork(editor -> editor.retireOperator(operator));
-}
+  private void retireOperator(String operator) throws IOException {
+    authority.editNetwork(editor -> editor.retireOperator(operator));
+  }
 
-private NetworkConfig readNetwork() {
+  private NetworkConfig readNetwork() {
     return NetworkConfig.read(authority.getNetworkFile());
   }
 

@@ -1,13 +1,6 @@
 package org.ruvale.engine.harness;
 
-import org.ruvale.config.LinkageSettings;
-import org.ruvale.config.Committee;
-import org.ruvale.mpc.party.Peer;
-import org.ruvale.mpc.party.PairKeys;
-import org.ruvale.wire.AggregatorCommittee;
 import com.google.common.collect.Maps;
-import com.google.crypto.tink.InsecureSecretKeyAccess;
-import com.google.crypto.tink.util.SecretBytes;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -23,6 +16,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.ruvale.config.Committee;
+import org.ruvale.config.LinkageSettings;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
@@ -35,6 +30,8 @@ import org.ruvale.engine.WorkerLoad;
 import org.ruvale.engine.column.SliceShareCache;
 import org.ruvale.engine.harness.SimulatedNetwork.Path;
 import org.ruvale.engine.schedule.Scheduler;
+import org.ruvale.mpc.party.PairKeys;
+import org.ruvale.mpc.party.Peer;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.query.QuerySettings;
@@ -43,6 +40,7 @@ import org.ruvale.trace.Span;
 import org.ruvale.trace.SpanLog;
 import org.ruvale.transport.LinkDelays;
 import org.ruvale.transport.SessionFailure;
+import org.ruvale.wire.AggregatorCommittee;
 import org.ruvale.wire.AggregatorEvaluateRequest;
 import org.ruvale.wire.AggregatorFailure.Kind;
 import org.ruvale.wire.ControlQuery;
@@ -53,8 +51,8 @@ public final class SimulatedCluster {
 
   private static final List<String> OPERATORS = List.of("a", "b", "c", "d");
 
-/** Runs the queries unless a test names another committee. */
-private static final List<String> FIRST_COMMITTEE = OPERATORS.subList(0, 3);
+  /** Runs the queries unless a test names another committee. */
+  private static final List<String> FIRST_COMMITTEE = OPERATORS.subList(0, 3);
 
   private static final int CACHE_BYTES = 1 << 30;
   private static final Executor COMPUTE_THREADS =
@@ -87,27 +85,33 @@ private static final List<String> FIRST_COMMITTEE = OPERATORS.subList(0, 3);
             null,
             List.of(),
             List.of(GeneratedLayout.SITE),
-            OPERATORS, Map.of("d", 2), null,
+            OPERATORS,
+            Map.of("d", 2),
+            null,
             nodes,
-            DataDictionary.DEFAULT, null, LinkageSettings.DEFAULT,
+            DataDictionary.DEFAULT,
+            null,
+            LinkageSettings.DEFAULT,
             Map.of());
     workers = Maps.toMap(nodes, node -> createWorker(node, limits));
   }
 
   /** Returns the workers with these indexes in their operators. */
   public static List<NodeDescriptor> getTriple(int... workerIndexes) {
-    return IntStream.range(0, FIRST_COMMITTEE.size()).mapToObj(party -> getWorker(FIRST_COMMITTEE.get(party), workerIndexes[party])).toList();
-}
+    return IntStream.range(0, FIRST_COMMITTEE.size())
+        .mapToObj(party -> getWorker(FIRST_COMMITTEE.get(party), workerIndexes[party]))
+        .toList();
+  }
 
-public static NodeDescriptor getWorker(String operator, int index) {
- return new NodeDescriptor(operator + "-" + index, Role.AGGREGATOR, operator, "localhost", 0);
-}
+  public static NodeDescriptor getWorker(String operator, int index) {
+    return new NodeDescriptor(operator + "-" + index, Role.AGGREGATOR, operator, "localhost", 0);
+  }
 
-public List<Committee> listCommittees() {
- return config.getOperators().listCommittees();
-}
+  public List<Committee> listCommittees() {
+    return config.getOperators().listCommittees();
+  }
 
-public static CompiledQuery compileQuery(String text) {
+  public static CompiledQuery compileQuery(String text) {
     return new QueryCompiler(
             new QuerySettings(
                 DataDictionary.DEFAULT,
@@ -121,7 +125,8 @@ public static CompiledQuery compileQuery(String text) {
   public static AggregatorEvaluateRequest.Builder createRequest(String text) {
     long attemptId = SimulatedAttempt.createId();
     return AggregatorEvaluateRequest.newBuilder()
-        .setProject("study").setCommittee(AggregatorCommittee.newBuilder().addAllOperators(FIRST_COMMITTEE))
+        .setProject("study")
+        .setCommittee(AggregatorCommittee.newBuilder().addAllOperators(FIRST_COMMITTEE))
         .setQueryId("query-" + attemptId)
         .setQuery(text)
         .setAttemptId(attemptId)
@@ -149,7 +154,8 @@ public static CompiledQuery compileQuery(String text) {
   }
 
   /** Returns the sum of all workers' counters with {@code name} and {@code tags}. */
-public double sumCounters(String name, String... tags) { return metrics.find(name).tags(tags).counters().stream().mapToDouble(Counter::count).sum();
+  public double sumCounters(String name, String... tags) {
+    return metrics.find(name).tags(tags).counters().stream().mapToDouble(Counter::count).sum();
   }
 
   /** Returns the rounds of the longest lease and of the release of a finished query. */
@@ -171,13 +177,11 @@ public double sumCounters(String name, String... tags) { return metrics.find(nam
     int partyIndex = request.getCommittee().getOperatorsList().indexOf(node.organization());
     return new QueryAttempt(
         workers.get(node),
-        request, CompletableFuture.supplyAsync(
+        request,
+        CompletableFuture.supplyAsync(
             () ->
                 LoadedQuery.create(
-                    request,
-                    compileQuery(request.getQuery()),
-                    layout.getEpoch(),
-                    config, node),
+                    request, compileQuery(request.getQuery()), layout.getEpoch(), config, node),
             COMPUTE_THREADS),
         new GeneratedShares(partyIndex),
         gateway);
@@ -200,14 +204,15 @@ public double sumCounters(String name, String... tags) { return metrics.find(nam
   }
 
   private static PairKeys createNoiseKeys(int shareIndex) {
- return new PairKeys(createNoiseKey(shareIndex), createNoiseKey(Peer.PREVIOUS.getIndex(shareIndex)));
-}
+    return new PairKeys(
+        createNoiseKey(shareIndex), createNoiseKey(Peer.PREVIOUS.getIndex(shareIndex)));
+  }
 
-private static byte[] createNoiseKey(int keyIndex) {
- return OPERATORS.get(keyIndex).repeat(PairKeys.KEY_BYTES).getBytes(StandardCharsets.UTF_8);
-}
+  private static byte[] createNoiseKey(int keyIndex) {
+    return OPERATORS.get(keyIndex).repeat(PairKeys.KEY_BYTES).getBytes(StandardCharsets.UTF_8);
+  }
 
-private ControlQuery verifyDebit(LoadedQuery query) {
+  private ControlQuery verifyDebit(LoadedQuery query) {
     if (!debitedQueryIds.contains(query.request().getQueryId())) {
       throw new SessionFailure(Kind.NOT_DEBITED, "The ledger has no debit");
     }

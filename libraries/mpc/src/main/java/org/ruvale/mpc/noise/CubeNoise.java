@@ -1,9 +1,9 @@
 package org.ruvale.mpc.noise;
 
-import java.util.Collections;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -14,10 +14,7 @@ import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
 import org.ruvale.mpc.circuit.RowTerms;
 import org.ruvale.mpc.circuit.SharedCircuit;
-
 import org.ruvale.mpc.party.Party;
-import org.ruvale.mpc.party.Peer;
-import org.ruvale.mpc.party.Prg;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.sum.RingConversion;
 
@@ -50,8 +47,12 @@ public final class CubeNoise {
     List<SharedPlane> sides = RingConversion.convertToPlanes(party, sideShares);
     int wordCount = Math.ceilDiv(sideShares.length, Long.SIZE);
     List<SharedPlane> inputs = new ArrayList<>(sides);
-inputs.addAll(noiseKeys.deriveKeys("coordinates").openStream().drawPlanes(party, Collections.nCopies(UNIFORM_BITS, wordCount)));
-List<SharedPlane> positions =
+    inputs.addAll(
+        noiseKeys
+            .deriveKeys("coordinates")
+            .openStream()
+            .drawPlanes(party, Collections.nCopies(UNIFORM_BITS, wordCount)));
+    List<SharedPlane> positions =
         SCALERS_BY_PARTY
             .computeIfAbsent(party.getIndex(), CubeNoise::compileScaler)
             .evaluate(party, inputs, wordCount);

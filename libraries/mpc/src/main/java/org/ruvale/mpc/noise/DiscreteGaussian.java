@@ -1,6 +1,5 @@
 package org.ruvale.mpc.noise;
 
-import org.ruvale.mpc.noise.NoiseKeys.RandomBits;
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.ruvale.mpc.noise.GaussianTable.MAX_VARIANCE;
 
@@ -11,10 +10,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-
+import org.ruvale.mpc.noise.NoiseKeys.RandomBits;
 import org.ruvale.mpc.party.Party;
-import org.ruvale.mpc.party.Peer;
-import org.ruvale.mpc.party.Prg;
 
 /**
  * Samples integers with P(x) proportional to {@code exp(-x^2 / (2 sigma^2))}, on shares.

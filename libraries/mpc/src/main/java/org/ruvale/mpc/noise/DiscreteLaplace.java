@@ -1,8 +1,5 @@
 package org.ruvale.mpc.noise;
 
-import java.util.Collections;
-import java.util.Iterator;
-import org.ruvale.mpc.noise.NoiseKeys.RandomBits;
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.ruvale.mpc.noise.Probabilities.CONTEXT;
 import static org.ruvale.mpc.noise.Probabilities.PRECISION_BITS;
@@ -15,16 +12,16 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
 import org.ruvale.mpc.circuit.SharedCircuit;
+import org.ruvale.mpc.noise.NoiseKeys.RandomBits;
 import org.ruvale.mpc.party.BitMatrix;
-
 import org.ruvale.mpc.party.Party;
-import org.ruvale.mpc.party.Peer;
-import org.ruvale.mpc.party.Prg;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.sum.RingConversion;
 
@@ -121,8 +118,9 @@ public final class DiscreteLaplace {
       Party party, List<Coin> coins, int cellCount, RandomBits randomBits) {
     int laneCount = coins.size() * cellCount;
     int wordCount = Math.ceilDiv(laneCount, Long.SIZE);
-    Iterator<SharedPlane> randomPlanes = randomBits.drawPlanes(party, Collections.nCopies(PRECISION_BITS, wordCount)).iterator();
-List<SharedPlane> inputs = new ArrayList<>();
+    Iterator<SharedPlane> randomPlanes =
+        randomBits.drawPlanes(party, Collections.nCopies(PRECISION_BITS, wordCount)).iterator();
+    List<SharedPlane> inputs = new ArrayList<>();
     for (int shift = 0; shift < PRECISION_BITS; shift += Long.SIZE) {
       long[] thresholds = new long[laneCount];
       for (int coin = 0; coin < coins.size(); coin++) {

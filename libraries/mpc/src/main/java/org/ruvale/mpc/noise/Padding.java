@@ -3,7 +3,6 @@ package org.ruvale.mpc.noise;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.sum.RingConversion;

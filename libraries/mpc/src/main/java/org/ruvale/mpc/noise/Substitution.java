@@ -1,16 +1,16 @@
 package org.ruvale.mpc.noise;
 
-import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.mpc.party.Peer;
-import org.ruvale.mpc.party.Party;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import org.ruvale.mpc.party.Party;
+import org.ruvale.mpc.party.Peer;
+import org.ruvale.mpc.party.SharedPlane;
 
 /**
- * Converts the shares of the noise's random bits for a committee with a <i>substitute</i>: a party that holds
- * the same two shares as one of its peers, its <i>twin</i>, and not those of its party index. See
- * docs/design/committees.md.
+ * Converts the shares of the noise's random bits for a committee with a <i>substitute</i>: a party
+ * that holds the same two shares as one of its peers, its <i>twin</i>, and not those of its party
+ * index. See docs/design/committees.md.
  *
  * @param substitute its party index
  * @param shareIndex that of the substitute's shares, and so the party index of the twin
@@ -19,7 +19,9 @@ public record Substitution(int substitute, int shareIndex) {
   /** For a committee in which each party holds the shares of its own index. */
   public static final Substitution NONE = new Substitution(0, 0);
 
-  /** Creates the conversion for parties with these share indexes, of which at most two are equal. */
+  /**
+   * Creates the conversion for parties with these share indexes, of which at most two are equal.
+   */
   public static Substitution create(List<Integer> shareIndexes) {
     OptionalInt substitute =
         IntStream.range(0, Party.COUNT).filter(x -> shareIndexes.get(x) != x).findFirst();
@@ -44,7 +46,8 @@ public record Substitution(int substitute, int shareIndex) {
       long[] forward = plane.getCommonShare(side);
       long[] backward = plane.getCommonShare(side.getOpposite());
       if (party.getIndex() == substitute) {
-        // Both store their shares alike, so their common one is on the twin's side towards this party.
+        // Both store their shares alike, so their common one is on the twin's side towards this
+        // party.
         System.arraycopy(forward, 0, backward, 0, forward.length);
         party.receive(side, forward, forward.length);
       } else if (party.getIndex() == shareIndex) {

@@ -1,21 +1,20 @@
 package org.ruvale.mpc.noise;
 
-import java.util.Collections;
-import org.ruvale.mpc.noise.NoiseKeys.RandomBits;
 import static org.ruvale.mpc.noise.GaussianTable.DIGIT_BITS;
 import static org.ruvale.mpc.noise.GaussianTable.DIGIT_COUNT;
 import static org.ruvale.mpc.noise.GaussianTable.RADIX;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
 import org.ruvale.mpc.circuit.SharedCircuit;
+import org.ruvale.mpc.noise.NoiseKeys.RandomBits;
 import org.ruvale.mpc.party.Party;
-import org.ruvale.mpc.party.Prg;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.sum.RingConversion;
 
@@ -46,7 +45,7 @@ final class TableSampler {
     return sampleTables(party, tables, planes.subList(1, planes.size()), planes.getFirst());
   }
 
-/**
+  /**
    * Returns additive shares of the samples that these random bits select.
    *
    * @param uniformBits the bits of a digit of a uniform number, in the lanes (digit, sample)

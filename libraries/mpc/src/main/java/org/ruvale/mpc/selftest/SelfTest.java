@@ -1,6 +1,5 @@
 package org.ruvale.mpc.selftest;
 
-import org.ruvale.mpc.noise.NoiseKeys;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.Supplier;
@@ -21,6 +20,7 @@ import org.ruvale.mpc.compact.PlaneTable;
 import org.ruvale.mpc.compact.ShuffleCompaction;
 import org.ruvale.mpc.noise.DiscreteGaussian;
 import org.ruvale.mpc.noise.DiscreteLaplace;
+import org.ruvale.mpc.noise.NoiseKeys;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.PairKeys;

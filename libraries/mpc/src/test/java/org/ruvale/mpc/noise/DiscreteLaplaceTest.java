@@ -105,7 +105,8 @@ class DiscreteLaplaceTest {
             .runParties(party -> {
               byte[] key = new byte[PairKeys.KEY_BYTES];
               key[0] = (byte) party.getIndex();
-              return DiscreteLaplace.sample(party, new NoiseKeys(party.exchangeKeys(key)), scales, SAMPLE_COUNT);
+              return DiscreteLaplace.sample(
+                  party, new NoiseKeys(party.exchangeKeys(key)), scales, SAMPLE_COUNT);
             });
     return IntStream.range(0, scales.length)
         .mapToObj(

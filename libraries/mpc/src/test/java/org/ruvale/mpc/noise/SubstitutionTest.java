@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.ruvale.mpc.party.InMemoryNetwork;
@@ -19,7 +18,13 @@ import org.ruvale.mpc.party.SharedPlane;
 class SubstitutionTest {
   private static final List<Integer> WITHOUT_SUBSTITUTE = List.of(0, 1, 2);
   static final List<List<Integer>> WITH_SUBSTITUTE =
-      List.of(List.of(1, 1, 2), List.of(2, 1, 2), List.of(0, 0, 2), List.of(0, 2, 2), List.of(0, 1, 0), List.of(0, 1, 1));
+      List.of(
+          List.of(1, 1, 2),
+          List.of(2, 1, 2),
+          List.of(0, 0, 2),
+          List.of(0, 2, 2),
+          List.of(0, 1, 0),
+          List.of(0, 1, 1));
 
   @ParameterizedTest
   @FieldSource("WITH_SUBSTITUTE")
@@ -30,9 +35,13 @@ class SubstitutionTest {
             (party, keys) -> DiscreteLaplace.sample(party, keys, scales, 70)[1],
             (party, keys) -> DiscreteGaussian.sample(party, keys, scales, 70)[1],
             (party, keys) -> CubeNoise.sample(party, keys, List.of(new CubeNoise.Cube(9, 1000))),
-            (party, keys) -> Padding.sample(party, keys, 40, 857, 11, 70).stream().mapToLong(Padding::additiveShare).toArray());
+            (party, keys) ->
+                Padding.sample(party, keys, 40, 857, 11, 70).stream()
+                    .mapToLong(Padding::additiveShare)
+                    .toArray());
     for (var sampler : samplers) {
-      BiFunction<Party, NoiseKeys, long[]> open = (party, keys) -> party.openSums(sampler.apply(party, keys));
+      BiFunction<Party, NoiseKeys, long[]> open =
+          (party, keys) -> party.openSums(sampler.apply(party, keys));
       long[] expected = runCommittee(WITHOUT_SUBSTITUTE, open).getFirst();
       assertThat(Arrays.stream(expected).distinct()).hasSizeGreaterThan(5);
       assertThat(runCommittee(committee, open).getFirst()).isEqualTo(expected);
@@ -45,7 +54,8 @@ class SubstitutionTest {
   void noCombinationOfAnOperatorsSharesInAllAttemptsGivesTheRandomBits(List<Integer> committee) {
     List<SharedPlane> plain = drawPlanes(WITHOUT_SUBSTITUTE);
     long secret = plain.stream().mapToLong(x -> x.own()[0]).reduce(0, (x, y) -> x ^ y);
-    List<List<SharedPlane>> attempts = List.of(drawPlanes(committee), drawPlanes(committee), drawPlanes(committee));
+    List<List<SharedPlane>> attempts =
+        List.of(drawPlanes(committee), drawPlanes(committee), drawPlanes(committee));
     for (int party = 0; party < Party.COUNT; party++) {
       List<SharedPlane> view = new ArrayList<>(List.of(plain.get(committee.get(party))));
       for (List<SharedPlane> attempt : attempts) {
@@ -53,7 +63,9 @@ class SubstitutionTest {
       }
       assertThat(listCombinations(view)).doesNotContain(secret);
     }
-    assertThat(listCombinations(attempts.getFirst().subList(0, 2))).as("two operators").contains(secret);
+    assertThat(listCombinations(attempts.getFirst().subList(0, 2)))
+        .as("two operators")
+        .contains(secret);
   }
 
   private static List<Long> listCombinations(List<SharedPlane> planes) {
@@ -67,14 +79,17 @@ class SubstitutionTest {
   }
 
   private static List<SharedPlane> drawPlanes(List<Integer> committee) {
-    return runCommittee(committee, (party, keys) -> keys.openStream().drawPlanes(party, List.of(1)).getFirst());
+    return runCommittee(
+        committee, (party, keys) -> keys.openStream().drawPlanes(party, List.of(1)).getFirst());
   }
 
-  private static <T> List<T> runCommittee(List<Integer> committee, BiFunction<Party, NoiseKeys, T> protocol) {
+  private static <T> List<T> runCommittee(
+      List<Integer> committee, BiFunction<Party, NoiseKeys, T> protocol) {
     return new InMemoryNetwork()
         .runParties(party -> {
           int shareIndex = committee.get(party.getIndex());
-          var keys = new PairKeys(createKey(shareIndex), createKey(Peer.PREVIOUS.getIndex(shareIndex)));
+          var keys =
+              new PairKeys(createKey(shareIndex), createKey(Peer.PREVIOUS.getIndex(shareIndex)));
           return protocol.apply(party, new NoiseKeys(keys, Substitution.create(committee)));
         });
   }

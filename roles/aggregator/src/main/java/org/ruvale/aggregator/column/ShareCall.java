@@ -48,7 +48,8 @@ final class ShareCall implements ClientResponseObserver<SiteShareRequest, SiteSh
   void start(Channel channel, AggregatorEvaluateRequest query) {
     var request =
         SiteShareRequest.newBuilder()
-            .setProject(query.getProject()).addAllCommittee(query.getCommittee().getOperatorsList())
+            .setProject(query.getProject())
+            .addAllCommittee(query.getCommittee().getOperatorsList())
             .setQueryId(query.getQueryId())
             .setTicket(AdmissionTickets.selectSite(query.getTicket(), watermark.getSite()))
             .addAllDictionaryDigests(query.getAdmittedPlan().getDictionaryDigestsList())

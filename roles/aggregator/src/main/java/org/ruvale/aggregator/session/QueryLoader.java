@@ -56,7 +56,7 @@ public record QueryLoader(NodeContext context, ControlClient control, LayoutCach
             "Site " + site + " has lost rows of epoch " + epoch.getNumber());
       }
     }
-    
+
     return LoadedQuery.create(request, query, epoch, network, context.self());
   }
 

@@ -1,6 +1,5 @@
 package org.ruvale.gateway.execution;
 
-import org.ruvale.node.CommitteeTerms;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import org.ruvale.config.AggregatorOperators;
 import org.ruvale.config.Committee;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.gateway.execution.WorkerStates.Health;
+import org.ruvale.node.CommitteeTerms;
 import org.ruvale.wire.AggregatorCommittee;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,13 +33,13 @@ final class CommitteeSelector {
   private static final Duration MAX_CONFIRMATION_DELAY = Duration.ofSeconds(1);
 
   /** A gateway that has just started has connected to every running worker after this time. */
-private static final Duration START_DELAY = Duration.ofSeconds(3);
+  private static final Duration START_DELAY = Duration.ofSeconds(3);
 
-private final WorkerStates monitor;
+  private final WorkerStates monitor;
   private final Ticker ticker;
   private final int shardCount;
   private final long startNanos;
-private AggregatorCommittee current = AggregatorCommittee.getDefaultInstance();
+  private AggregatorCommittee current = AggregatorCommittee.getDefaultInstance();
   private @Nullable Long failureNanos;
 
   /** {@code shardCount} is that of the {@link SchedulingSettings}. */
@@ -47,7 +47,7 @@ private AggregatorCommittee current = AggregatorCommittee.getDefaultInstance();
     this.monitor = monitor;
     this.ticker = ticker;
     this.shardCount = shardCount;
-startNanos = ticker.read();
+    startNanos = ticker.read();
   }
 
   /** Returns that of the current committee, also if it has failed. */
@@ -55,14 +55,22 @@ startNanos = ticker.read();
     AggregatorOperators operators = monitor.getOperators();
     AggregatorCommittee reported = monitor.getLatestCommittee();
     if (CommitteeTerms.ORDER.compare(reported, current) > 0
-        && operators.findCommittee(reported.getOperatorsList()).filter(this::isAvailable).isPresent()) {
+        && operators
+            .findCommittee(reported.getOperatorsList())
+            .filter(this::isAvailable)
+            .isPresent()) {
       current = reported;
     }
-    Committee committee = operators.findCommittee(current.getOperatorsList()).orElse(operators.listCommittees().getFirst());
+    Committee committee =
+        operators
+            .findCommittee(current.getOperatorsList())
+            .orElse(operators.listCommittees().getFirst());
     return new TripleSelector(monitor, committee, current.getTerm(), shardCount);
   }
 
-  /** Returns the committee for a query. Only a query causes a switch, so idle outages cause none. */
+  /**
+   * Returns the committee for a query. Only a query causes a switch, so idle outages cause none.
+   */
   synchronized TripleSelector selectCommittee() {
     TripleSelector selected = getSelector();
     List<Committee> committees = monitor.getOperators().listCommittees();
@@ -77,7 +85,7 @@ startNanos = ticker.read();
     return getSelector();
   }
 
-/**
+  /**
    * Returns a committee for one query that keeps failing although all workers report, as when two
    * operators cannot reach each other. It is the current one if no other is available.
    *
@@ -87,8 +95,9 @@ startNanos = ticker.read();
     TripleSelector selected = selectCommittee();
     return monitor.getOperators().listCommittees().stream()
         .filter(committee -> !committee.equals(selected.getCommittee()) && isAvailable(committee))
-        .min(Comparator.comparingInt(
-            committee -> committee.operators().stream().mapToInt(failuresByOperator::count).sum()))
+        .min(
+            Comparator.comparingInt(committee ->
+                committee.operators().stream().mapToInt(failuresByOperator::count).sum()))
         .map(committee -> new TripleSelector(monitor, committee, CommitteeTerms.TRIAL, shardCount))
         .orElse(selected);
   }

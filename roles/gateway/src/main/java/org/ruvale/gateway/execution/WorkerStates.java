@@ -1,9 +1,8 @@
 package org.ruvale.gateway.execution;
 
-import org.ruvale.wire.AggregatorCommittee;
 import org.ruvale.config.AggregatorOperators;
-import java.util.List;
 import org.ruvale.config.NodeDescriptor;
+import org.ruvale.wire.AggregatorCommittee;
 
 /** What a gateway knows about the aggregator workers. */
 interface WorkerStates {
@@ -23,10 +22,10 @@ interface WorkerStates {
 
   AggregatorOperators getOperators();
 
-/** Returns the committee with the highest term that a worker has reported. */
-AggregatorCommittee getLatestCommittee();
+  /** Returns the committee with the highest term that a worker has reported. */
+  AggregatorCommittee getLatestCommittee();
 
-Health getHealth(NodeDescriptor worker);
+  Health getHealth(NodeDescriptor worker);
 
   boolean hasTimedOut(NodeDescriptor worker, int timeoutCount);
 

@@ -94,7 +94,8 @@ class CommitteeSelectorTest {
 
   @Test
   void switchesToAnAlternativeOnlyOnceItHasAnswered() {
-    TripleSelector alternative = gateway.selectAlternative(ImmutableMultiset.of("a", "b", "c", "b"));
+    TripleSelector alternative =
+        gateway.selectAlternative(ImmutableMultiset.of("a", "b", "c", "b"));
     assertThat(alternative.getCommittee().getName()).isEqualTo("a d c");
     assertThat(runQuery(gateway)).isEqualTo("a b c");
     gateway.recordAnswer(alternative);
@@ -117,7 +118,8 @@ class CommitteeSelectorTest {
     runQuery(gateway);
     TripleGroup after = formGroup();
     for (int index = 0; index < workers.tripleCount; index++) {
-      assertThat(after.placement().getHomeTasks("d" + index)).isEqualTo(before.placement().getHomeTasks("a" + index));
+      assertThat(after.placement().getHomeTasks("d" + index))
+          .isEqualTo(before.placement().getHomeTasks("a" + index));
     }
   }
 
@@ -132,11 +134,17 @@ class CommitteeSelectorTest {
     nanos += Duration.ofMillis(100).toNanos();
     TripleSelector selected = committees.selectCommittee();
     workers.terms.recordCommittee(
-        AggregatorCommittee.newBuilder().addAllOperators(selected.getCommittee().operators()).setTerm(selected.getTerm()).build());
+        AggregatorCommittee.newBuilder()
+            .addAllOperators(selected.getCommittee().operators())
+            .setTerm(selected.getTerm())
+            .build());
     return selected.getCommittee().getName();
   }
 
   private void setHealth(String operator, Health health) {
-    workers.getOperators().listWorkers(operator).forEach(worker -> workers.healths.put(worker.name(), health));
+    workers
+        .getOperators()
+        .listWorkers(operator)
+        .forEach(worker -> workers.healths.put(worker.name(), health));
   }
 }

@@ -60,7 +60,7 @@ class TripleSelectorTest {
   @Test
   void lostTripleChangesNoOtherGroup() {
     workers.tripleCount = 12;
-selector = workers.createSelector(0);
+    selector = workers.createSelector(0);
     workers.healths.put("c2", Health.DOWN);
 
     assertThat(formatGroups(selector)).containsExactly("0 4 6 8 10", "1 3 5 7 9 11");
@@ -69,11 +69,11 @@ selector = workers.createSelector(0);
   @Test
   void triplesOnOneHostTakeWholeQueriesUnlessAShardCountIsSet() {
     workers.sharesHost = true;
-selector = workers.createSelector(0);
+    selector = workers.createSelector(0);
 
     assertThat(formatGroups(selector)).containsExactly("0", "1", "2", "3", "4", "5");
-    assertThat(formatGroups(workers.createSelector( 3))).containsExactly("0 2 4", "1 3 5");
-    assertThat(formatGroups(workers.createSelector( 99))).containsExactly("0 1 2 3 4 5");
+    assertThat(formatGroups(workers.createSelector(3))).containsExactly("0 2 4", "1 3 5");
+    assertThat(formatGroups(workers.createSelector(99))).containsExactly("0 1 2 3 4 5");
   }
 
   @Test
@@ -87,7 +87,7 @@ selector = workers.createSelector(0);
   @Test
   void coldTripleIsWarmedWithItsOwnGroupOnly() {
     workers.tripleCount = 12;
-selector = workers.createSelector(0);
+    selector = workers.createSelector(0);
     assertThat(selector.formWarmUpGroup()).isEmpty();
     workers.healths.put("a4", Health.COLD);
 

@@ -34,9 +34,11 @@ import org.ruvale.wire.SiteColumnChunk;
 /**
  * Evaluates record expressions for every row below a watermark, and secret-shares them.
  *
- * <p>A chunk's mask seed is a PRF of the protocol version, the committee, the expression, the chained digest of
- * the batch that holds the chunk's last row, the chunk's index and size, and its plaintext. So
- * every replica returns the same bytes, and one mask never covers two values. An operator can get a column's seed in one committee and its masked planes in another, but never under one mask.
+ * <p>A chunk's mask seed is a PRF of the protocol version, the committee, the expression, the
+ * chained digest of the batch that holds the chunk's last row, the chunk's index and size, and its
+ * plaintext. So every replica returns the same bytes, and one mask never covers two values. An
+ * operator can get a column's seed in one committee and its masked planes in another, but never
+ * under one mask.
  */
 public final class ColumnShareSource {
   // Must change with the operators' roles, or one of them could get both shares under one mask.
@@ -59,7 +61,7 @@ public final class ColumnShareSource {
           .build();
 
   /** {@code columnDigest} covers the committee too. */
-private record ChunkKey(HashCode columnDigest, int chunkIndex, int rowCount) {}
+  private record ChunkKey(HashCode columnDigest, int chunkIndex, int rowCount) {}
 
   private record SharedChunk(
       ByteString chunkId,
@@ -85,7 +87,8 @@ private record ChunkKey(HashCode columnDigest, int chunkIndex, int rowCount) {}
       ColumnStore.Snapshot snapshot,
       int firstChunk,
       long watermark,
-      List<String> committee, String operator) {
+      List<String> committee,
+      String operator) {
     // Only the first operator to ask for a chunk evaluates it.
     Supplier<ExpressionCircuit> circuit =
         Suppliers.memoize(() -> ExpressionCircuit.compile(List.of(column.expression())));

@@ -25,7 +25,7 @@ public final class ShareWarmUp {
   private static final int CALLS_PER_SCAN = 40;
   private static final List<String> COMMITTEE = List.of("a", "b", "c");
 
-private static final String QUERY =
+  private static final String QUERY =
       """
       index:
         select: first
@@ -73,14 +73,15 @@ private static final String QUERY =
       boolean scans = call % CALLS_PER_SCAN == 0;
       for (RecordExpression column : columns) {
         if (scans || column.equals(columns.getLast())) {
-          
+
           source
               .shareColumn(
                   scans ? RecordExpression.parse(column.text(), snapshot.dictionary()) : column,
                   snapshot,
                   0,
                   scans ? ColumnSharing.CHUNK_ROWS : Long.SIZE,
-                  COMMITTEE, COMMITTEE.get(call % COMMITTEE.size()))
+                  COMMITTEE,
+                  COMMITTEE.get(call % COMMITTEE.size()))
               .forEach(chunk -> {
                 var _ = SiteShareResponse.newBuilder().addChunks(chunk).build().toByteArray();
               });

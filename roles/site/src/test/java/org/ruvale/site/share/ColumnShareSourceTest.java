@@ -1,7 +1,6 @@
 package org.ruvale.site.share;
 
 import static com.google.common.collect.Iterables.getOnlyElement;
-import java.util.function.ToIntBiFunction;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.sharing.ColumnSharing.CHUNK_ROWS;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +27,7 @@ import org.ruvale.site.ingest.TestSite;
 import org.ruvale.wire.SiteColumnChunk;
 
 class ColumnShareSourceTest {
-private static final List<String> COMMITTEE = List.of("a", "b", "c");
+  private static final List<String> COMMITTEE = List.of("a", "b", "c");
   private static final RecordExpression COST = createColumn("cost");
   private static final int SEED_OPERATOR =
       ColumnSharing.getSeedOperator(COST.text(), COST.getWidth());
@@ -103,30 +103,52 @@ private static final List<String> COMMITTEE = List.of("a", "b", "c");
   }
 
   /** In these committees, d gets each of the three roles. */
-@Test
-void sharesOfDifferentCommitteesAreUnrelated() throws Exception {
- var snapshot = loadColumns(ColumnShareSourceTest::computeCost, CHUNK_ROWS);
- var source = new ColumnShareSource(Hashing.hmacSha256(new byte[32]), _ -> ByteString.EMPTY);
- List<List<String>> committees = List.of(COMMITTEE, List.of("a", "b", "d"), List.of("a", "d", "c"), List.of("d", "b", "c"));
- ToIntBiFunction<List<String>, List<String>> countCorrectRows = (seedCommittee, maskedCommittee) -> {
-   List<Integer> values = reconstructValues(
-     getOnlyElement(source.shareColumn(COST, snapshot, 0, CHUNK_ROWS, seedCommittee, seedCommittee.get(SEED_OPERATOR))).build(),
-     getOnlyElement(source.shareColumn(COST, snapshot, 0, CHUNK_ROWS, maskedCommittee, maskedCommittee.get((SEED_OPERATOR + 1) % 3))).build());
-   return (int) IntStream.range(0, CHUNK_ROWS).filter(row -> values.get(row) == computeCost(row)).count();
- };
- for (List<String> first : committees) {
-   for (List<String> second : committees) {
-     int correctCount = countCorrectRows.applyAsInt(first, second);
-     if (first.equals(second)) {
-       assertThat(correctCount).isEqualTo(CHUNK_ROWS);
-     } else {
-       assertThat(correctCount).isLessThan(5);
-     }
-   }
- }
-}
+  @Test
+  void sharesOfDifferentCommitteesAreUnrelated() throws Exception {
+    var snapshot = loadColumns(ColumnShareSourceTest::computeCost, CHUNK_ROWS);
+    var source = new ColumnShareSource(Hashing.hmacSha256(new byte[32]), _ -> ByteString.EMPTY);
+    List<List<String>> committees =
+        List.of(COMMITTEE, List.of("a", "b", "d"), List.of("a", "d", "c"), List.of("d", "b", "c"));
+    ToIntBiFunction<List<String>, List<String>> countCorrectRows =
+        (seedCommittee, maskedCommittee) -> {
+          List<Integer> values =
+              reconstructValues(
+                  getOnlyElement(
+                          source.shareColumn(
+                              COST,
+                              snapshot,
+                              0,
+                              CHUNK_ROWS,
+                              seedCommittee,
+                              seedCommittee.get(SEED_OPERATOR)))
+                      .build(),
+                  getOnlyElement(
+                          source.shareColumn(
+                              COST,
+                              snapshot,
+                              0,
+                              CHUNK_ROWS,
+                              maskedCommittee,
+                              maskedCommittee.get((SEED_OPERATOR + 1) % 3)))
+                      .build());
+          return (int)
+              IntStream.range(0, CHUNK_ROWS)
+                  .filter(row -> values.get(row) == computeCost(row))
+                  .count();
+        };
+    for (List<String> first : committees) {
+      for (List<String> second : committees) {
+        int correctCount = countCorrectRows.applyAsInt(first, second);
+        if (first.equals(second)) {
+          assertThat(correctCount).isEqualTo(CHUNK_ROWS);
+        } else {
+          assertThat(correctCount).isLessThan(5);
+        }
+      }
+    }
+  }
 
-private static List<ByteString> listSeeds(
+  private static List<ByteString> listSeeds(
       RecordExpression column, ColumnStore.Snapshot snapshot, long watermark) {
     return shareColumn(
             column,
@@ -158,7 +180,8 @@ private static List<ByteString> listSeeds(
   private static List<SiteColumnChunk> shareColumn(
       RecordExpression column, ColumnStore.Snapshot snapshot, long watermark, int operator) {
     var source = new ColumnShareSource(Hashing.hmacSha256(new byte[32]), _ -> ByteString.EMPTY);
-    return Streams.stream(source.shareColumn(column, snapshot, 0, watermark, COMMITTEE, COMMITTEE.get(operator)))
+    return Streams.stream(
+            source.shareColumn(column, snapshot, 0, watermark, COMMITTEE, COMMITTEE.get(operator)))
         .map(SiteColumnChunk.Builder::build)
         .toList();
   }

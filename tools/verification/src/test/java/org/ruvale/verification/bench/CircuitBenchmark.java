@@ -1,13 +1,10 @@
 package org.ruvale.verification.bench;
 
-import org.ruvale.mpc.noise.NoiseKeys;
 import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static org.ruvale.verification.bench.StageMeter.STAGE_COUNT;
 
-import com.google.crypto.tink.InsecureSecretKeyAccess;
-import com.google.crypto.tink.util.SecretBytes;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
@@ -29,6 +26,7 @@ import org.ruvale.circuit.CohortCircuit;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.SelectedChunk;
 import org.ruvale.circuit.compact.Capacity;
+import org.ruvale.mpc.noise.NoiseKeys;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.PairKeys;
@@ -157,7 +155,8 @@ public final class CircuitBenchmark {
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     var meter = new StageMeter(network, index);
     var party = new Party(index, meter, PairKeys.exchangeFresh(meter));
-    var key = new NoiseKeys(new PairKeys(new byte[PairKeys.KEY_BYTES], new byte[PairKeys.KEY_BYTES]));
+    var key =
+        new NoiseKeys(new PairKeys(new byte[PairKeys.KEY_BYTES], new byte[PairKeys.KEY_BYTES]));
     int[][] roundsByStep = new int[4][STAGE_COUNT];
 
     List<SelectedChunk> selected = new ArrayList<>();
