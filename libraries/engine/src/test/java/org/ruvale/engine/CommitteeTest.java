@@ -34,10 +34,10 @@ class CommitteeTest {
   private static final String GROUPED_MEAN =
       """
       variables:
-        cost: {aggregate: last, value: cost}
         visits: {aggregate: count}
+        diagnoses: {aggregate: count, where: "has_code(diagnoses, 'I50')"}
       group_by: {visits: {value: visits, bins: [1, 2, 3, 5, 1000]}}
-      measure: {type: mean, value: cost, min: 0, max: 100000}
+      measure: {type: mean, value: diagnoses, min: 0, max: 3}
       epsilon: 2
       """;
   private static final String COMPACTED_RATE =
@@ -46,7 +46,7 @@ class CommitteeTest {
       variables:
         later: {aggregate: exists, where: sex = 'male', window: {anchor: start_date, from: 1, to: 9000}}
       measure: {type: rate, event: later}
-      epsilon: 10
+      epsilon: 1
       """;
   private static final String NEWTON_FIT =
       """

@@ -71,7 +71,7 @@ public final class AggregatorOperators {
   }
 
   /** Returns the active operators with {@code shareIndex}. */
-  List<String> listActive(int shareIndex) {
+  public List<String> listActive(int shareIndex) {
     return active.stream().filter(operator -> getShareIndex(operator) == shareIndex).toList();
   }
 

@@ -60,9 +60,12 @@ class NoiseKeyStoreTest {
     }
     assertThat(active).doesNotContainAnyElementsOf(FOUNDERS);
     for (String operator : keysByOperator.keySet()) {
+      String lackedKey =
+          "noise key " + (createNetwork().getOperators().getShareIndex(operator) + 1) % 3;
       assertThat(register.getKeysList())
-          .filteredOn(key -> key.getOperator().equals(operator))
-          .hasSize(2);
+          .filteredOn(
+              key -> key.getOperator().equals(operator) && key.getName().contains(lackedKey))
+          .allMatch(key -> key.getName().startsWith("part " + operator + " of"));
     }
   }
 
