@@ -2,6 +2,9 @@ package org.ruvale.circuit.expression;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
+import org.junit.jupiter.api.Test;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ruvale.circuit.expression.CodeListCircuit.SlotFormat;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.query.schema.CodeLiteral;
@@ -26,17 +28,14 @@ class CodeListCircuitTest {
     var random = new Random(1);
     for (int run = 0; run < 10_000; run++) {
       int codeLength = 1 + random.nextInt(6);
-      var format = new SlotFormat(codeLength, 0);
+      var format = new SlotFormat(codeLength, 0, codeLength >= 4 && run % 2 == 0);
       List<String> codes =
           Stream.generate(() -> createCode(random, alphabet, codeLength)).limit(run % 3).toList();
       List<CodeRange> ranges =
           Stream.generate(() -> createRange(random, alphabet))
               .limit(1 + random.nextInt(3))
               .toList();
-      List<IntFunction<Bit>> slots =
-          IntStream.range(0, 2)
-              .mapToObj(slot -> createSlot(slot < codes.size() ? codes.get(slot) : "", format))
-              .toList();
+      List<IntFunction<Bit>> slots = createSlots(codes, 2, format);
 
       assertThat(CodeListCircuit.hasCode(slots, format, ranges))
           .as("%s in %s", codes, ranges)
@@ -54,7 +53,7 @@ class CodeListCircuitTest {
     int matchCount = 0;
     for (int run = 0; run < 30_000; run++) {
       int length = 1 + random.nextInt(5);
-      var format = new SlotFormat(length, hasSpelling ? length : 0);
+      var format = new SlotFormat(length, hasSpelling ? length : 0, length >= 4 && run % 2 == 0);
       String code =
           run % 10 == 0 ? "" : createSpelling(random, hasSpelling ? "1Hh.-" : "1H", length);
       List<CodePattern> patterns =
@@ -65,7 +64,7 @@ class CodeListCircuitTest {
       boolean expected = !code.isEmpty() && patterns.stream().anyMatch(x -> x.matches(code));
       matchCount += expected ? 1 : 0;
 
-      assertThat(CodeListCircuit.hasCode(List.of(createSlot(code, format)), format, patterns))
+      assertThat(CodeListCircuit.hasCode(createSlots(code.isEmpty() ? List.of() : List.of(code), 1, format), format, patterns))
           .as("%s in %s", code, patterns)
           .isSameAs(Bit.constant(expected));
     }
@@ -83,23 +82,81 @@ class CodeListCircuitTest {
   @CsvSource({"I50, 5", "J12-J18, 5", "I20 I21 I25, 5", "I509, 11", "E10 E11 I50, 9"})
   void sendsFewBitsForEachSlot(String patterns, long maxSentBits) {
     List<Bit> planes = new ArrayList<>();
-    IntStream.range(0, new SlotFormat(7, 0).getWidth()).forEach(_ -> planes.add(Bit.input()));
+    IntStream.range(0, new SlotFormat(7, 0, false).getWidth()).forEach(_ -> planes.add(Bit.input()));
     List<CodeRange> ranges = Arrays.stream(patterns.split(" ")).map(CodeRange::parse).toList();
 
-    Bit match = CodeListCircuit.hasCode(List.of(planes::get), new SlotFormat(7, 0), ranges);
+    Bit match = CodeListCircuit.hasCode(List.of(planes::get), new SlotFormat(7, 0, false), ranges);
 
     assertThat(new SharedCircuit(0, planes, List.of(match)).getSentBitsPerLane())
         .isLessThanOrEqualTo(maxSentBits);
   }
 
-  private static IntFunction<Bit> createSlot(String code, SlotFormat format) {
-    Bit[] planes = new Bit[format.getWidth()];
-    Arrays.fill(planes, Bit.ZERO);
-    if (!code.isEmpty()) {
-      Arrays.stream(CodeListCircuit.listSetBits(code, format))
-          .forEach(plane -> planes[plane] = Bit.ONE);
+  /** A small alphabet gives many rows several codes with one prefix, whose XOR would be 0. */
+  @Test
+  void markersMatchRepeatedPrefixesOnce() {
+    var random = new Random(3);
+    var format = new SlotFormat(5, 0, true);
+    int repeatedMatchCount = 0;
+    for (int run = 0; run < 5_000; run++) {
+      List<String> codes =
+          Stream.generate(() -> "I" + createCode(random, "01A", 4)).limit(run % 13).toList();
+      List<CodeRange> ranges = new ArrayList<>();
+      for (int index = 0; index <= run % 2; index++) {
+        String stem = "I" + createCode(random, "01A", 2);
+        ranges.add(new CodeRange(stem + "0", stem + random.nextInt(2)));
+      }
+      long matchCount =
+          codes.stream().filter(code -> ranges.stream().anyMatch(x -> x.matches(code))).count();
+      repeatedMatchCount += matchCount == 2 ? 1 : 0;
+      var slots = createSlots(codes, 12, format);
+
+      assertThat(PrefixMarkers.findPrefixes(ranges).orElseThrow().matchSlots(slots, format))
+          .as("%s in %s", codes, ranges)
+          .isSameAs(Bit.constant(matchCount > 0))
+          .isSameAs(CodeListCircuit.hasCode(slots, format, ranges));
     }
-    return plane -> planes[plane];
+    assertThat(repeatedMatchCount).isGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "I50, 49",
+    "I50-I59, 67",
+    "I20 I21 I25, 53",
+    "I509, 73",
+    "E10 E11 I50, 101",
+    "C00-C97, 96",
+    "I5022, 264"
+  })
+  void sendsFewBitsFor24SlotsWithMarkers(String patterns, long maxSentBits) {
+    var format = new SlotFormat(7, 0, true);
+    List<Bit> planes = Stream.generate(Bit::input).limit(24L * format.getWidth()).toList();
+    List<IntFunction<Bit>> slots =
+        Lists.partition(planes, format.getWidth()).stream()
+            .<IntFunction<Bit>>map(slot -> slot::get)
+            .toList();
+    List<CodeRange> ranges = Arrays.stream(patterns.split(" ")).map(CodeRange::parse).toList();
+
+    Bit match = CodeListCircuit.hasCode(slots, format, ranges);
+
+    assertThat(new SharedCircuit(0, planes, List.of(match)).getSentBitsPerLane())
+        .isLessThanOrEqualTo(maxSentBits);
+  }
+
+  private static List<IntFunction<Bit>> createSlots(
+      List<String> codes, int slotCount, SlotFormat format) {
+    List<String> normalized = codes.stream().map(CodeRange::normalizeCode).toList();
+    List<IntFunction<Bit>> slots = new ArrayList<>();
+    for (int slot = 0; slot < slotCount; slot++) {
+      BitSet planes = new BitSet();
+      if (slot < codes.size()) {
+        Arrays.stream(format.listSetBits(codes.get(slot))).forEach(planes::set);
+        format.forEachMarker(normalized.get(slot), normalized.subList(0, slot), planes::set);
+      }
+      assertThat(planes.length()).isLessThanOrEqualTo(format.getWidth());
+      slots.add(plane -> Bit.constant(planes.get(plane)));
+    }
+    return slots;
   }
 
   private static CodeRange createRange(Random random, String alphabet) {

@@ -2,6 +2,7 @@ package org.ruvale.aggregator.standby;
 
 import static java.util.Objects.requireNonNull;
 
+import org.ruvale.circuit.expression.SlotFormat;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -151,8 +152,8 @@ final class ColumnCircuit {
             .<IntFunction<Bit>>mapToObj(slot -> bit -> getWire(placement.getFirstPlane(slot) + bit))
             .toList();
     var format =
-        new CodeListCircuit.SlotFormat(
-            placement.column().getCodeLength(), placement.column().getSpellingLength());
+        new SlotFormat(
+            placement.column().getCodeLength(), placement.column().getSpellingLength(), placement.column().getHasMarkers());
     return CodeListCircuit.hasCode(slots, format, call.patterns());
   }
 

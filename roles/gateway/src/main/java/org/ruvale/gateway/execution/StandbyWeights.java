@@ -7,7 +7,7 @@ import org.ruvale.query.plan.Plan;
 /** Estimates the gates that a query needs for sites that are replaced by their standby shares. */
 public final class StandbyWeights {
   /** A prefix of three characters in the default 24 slots; see docs/design/standby-shares.md. */
-  private static final long PATTERN_GATE_COUNT = 6 * 24;
+  private static final long PATTERN_GATE_COUNT = 2 * 24 + 2;
 
   private static final long COMPARISON_GATE_COUNT = 15;
 

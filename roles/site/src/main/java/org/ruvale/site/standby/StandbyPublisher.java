@@ -138,7 +138,7 @@ public final class StandbyPublisher {
       boolean retainsShares =
           isChanged
               && stored.getOperators().equals(layout.getOperators())
-              && stored.getColumns().equals(StandbySettings.listColumnsWithoutSpelling(layout))
+              && stored.getColumns().equals(StandbySettings.listColumnsOfRelease030(layout))
               && snapshot.rowCount() <= state.getDurable().getRowCount();
       if (isChanged && !retainsShares) {
         checkedRowCount = 0;

@@ -2,6 +2,8 @@ package org.ruvale.site.standby;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import org.ruvale.circuit.expression.SlotFormat;
+import org.ruvale.wire.StandbyColumnOrBuilder;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -94,27 +96,31 @@ public record StandbySettings(
       description
           .setSlotCount(codeSlots.getOrDefault(column.name(), defaultSlots))
           .setCodeLength(codeLength);
-      return setSpellingLength(
+      return setSlotFormat(
           description,
           column.getCodeSystem().keepsSpelling()
               ? codeLength + CodeLimits.MAX_PUNCTUATION_COUNT
-              : 0);
+              : 0,
+ column.getCodeSystem().isIcd10() && codeLength >= SlotFormat.MAX_MARKED_LENGTH);
     }
     return description.setWidth(ColumnEncoding.getRange(column).getWidth()).build();
   }
 
   /** Returns the columns of {@code layout} as release 0.3.0 shared them. */
-  static List<StandbyColumn> listColumnsWithoutSpelling(StandbyLayout layout) {
+  static List<StandbyColumn> listColumnsOfRelease030(StandbyLayout layout) {
     return layout.getColumns().stream()
         .map(
-            column -> column.getSlotCount() > 0 ? setSpellingLength(column.toBuilder(), 0) : column)
+            column -> column.getSlotCount() > 0 ? setSlotFormat(column.toBuilder(), 0, false) : column)
         .toList();
   }
 
-  private static StandbyColumn setSpellingLength(StandbyColumn.Builder column, int length) {
-    return column
-        .setSpellingLength(length)
-        .setWidth(new CodeListCircuit.SlotFormat(column.getCodeLength(), length).getWidth())
-        .build();
+  static SlotFormat getSlotFormat(StandbyColumnOrBuilder column) {
+    return new SlotFormat(column.getCodeLength(), column.getSpellingLength(), column.getHasMarkers());
+  }
+
+  private static StandbyColumn setSlotFormat(
+      StandbyColumn.Builder column, int spellingLength, boolean hasMarkers) {
+    column.setSpellingLength(spellingLength).setHasMarkers(hasMarkers);
+    return column.setWidth(getSlotFormat(column).getWidth()).build();
   }
 }

@@ -1,5 +1,8 @@
 package org.ruvale.site.standby;
 
+import org.ruvale.circuit.expression.SlotFormat;
+import java.util.function.IntConsumer;
+import org.ruvale.query.schema.CodeRange;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashFunction;
@@ -24,6 +27,8 @@ import org.ruvale.wire.StandbyColumn;
 
 /** Encodes the rows of a chunk as the planes of a layout, and shares them. */
 public final class StandbyShareSource {
+  private record EncodedCode(String normalized, int[] setBits) {}
+
   private final HashFunction maskFunction;
 
   // The homes of a chunk ask for it at about the same time.
@@ -88,17 +93,26 @@ public final class StandbyShareSource {
     int slotWidth = column.getWidth();
     long[][] planes =
         new long[column.getSlotCount() * slotWidth][ColumnSharing.getWordCount(rowCount)];
-    var format = new CodeListCircuit.SlotFormat(column.getCodeLength(), column.getSpellingLength());
-    Map<String, int[]> setBitsByCode = new HashMap<>();
+    SlotFormat format = StandbySettings.getSlotFormat(column);
+    Map<String, EncodedCode> encodings = new HashMap<>();
+    List<String> rowCodes = new ArrayList<>();
     chunk.forEachCode(
         column.getName(),
         rowCount,
         (row, slot, code) -> {
           CodeLimits.checkCode(column, slot, code);
-          for (int bit :
-              setBitsByCode.computeIfAbsent(code, _ -> CodeListCircuit.listSetBits(code, format))) {
-            planes[slot * slotWidth + bit][row >>> 6] |= 1L << row;
+          EncodedCode encoded =
+              encodings.computeIfAbsent(
+                  code, _ -> new EncodedCode(CodeRange.normalizeCode(code), format.listSetBits(code)));
+          IntConsumer setBit = bit -> planes[slot * slotWidth + bit][row >>> 6] |= 1L << row;
+          for (int bit : encoded.setBits()) {
+            setBit.accept(bit);
           }
+          if (slot == 0) {
+            rowCodes.clear();
+          }
+          format.forEachMarker(encoded.normalized(), rowCodes, setBit);
+          rowCodes.add(encoded.normalized());
         });
     return planes;
   }
