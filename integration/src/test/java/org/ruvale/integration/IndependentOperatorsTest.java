@@ -77,7 +77,7 @@ class IndependentOperatorsTest {
       addNodes(operator, "aggregator", 1);
     }
     addNodes("clinic", "site", 2);
-    pendingCommands.get("clinic").add("--mix-delay=none");
+    pendingCommands.get("clinic").addAll(List.of("--mix-delay=none", "--standby-shares=no", "--allow-two-replicas"));
     pendingCommands.get("coordinator").add("--admin=ada");
     admitAddedNodes();
     Path admin = root.resolve("coordinator/profile");
@@ -98,6 +98,12 @@ class IndependentOperatorsTest {
     assertThat(runCommand(pendingCommands.get("registry").toArray()).errorOutput())
         .contains("a new site needs --mix-delay");
     pendingCommands.get("registry").add("--mix-delay=0");
+    assertThat(runCommand(pendingCommands.get("registry").toArray()).errorOutput())
+        .contains("a new site needs --standby-shares");
+    pendingCommands.get("registry").add("--standby-shares=yes");
+    assertThat(runCommand(pendingCommands.get("registry").toArray()).errorOutput())
+        .contains("a new site needs 3 --node site@HOST, but has 2");
+    pendingCommands.get("registry").add("--allow-two-replicas");
     addNodes("north", "aggregator", 1);
     admitAddedNodes();
     distributeNetworkAndStartNodes();

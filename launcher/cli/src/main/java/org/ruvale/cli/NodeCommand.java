@@ -83,15 +83,19 @@ final class NodeCommand implements Callable<Integer> {
               paramLabel = "N",
               description = "The first of the node's four ports (default: 7400).")
           int port,
-      @Mixin MixDelayOption mixDelay)
+      @Mixin SiteChoices choices)
       throws IOException {
-    String choice = mixDelay.getChoice();
+    String choice = choices.getMixDelay();
+    Boolean standbyShares = choices.getStandbyShares();
     NodeDescriptor node = new NodeDescriptor(name, role, organization, host, port);
     writeRequest(
         directory,
         new NodeDirectory(directory)
             .initialize(node, networkFile, organizationKeyFile, null, null)
             .withMixDelay(choice));
+    if (role == Role.SITE && standbyShares != null) {
+      new NodeDirectory(directory).setStandbyShares(standbyShares);
+    }
     if (role == Role.SITE && choice != null) {
       new NodeDirectory(directory).declareNewSite(organization);
     }

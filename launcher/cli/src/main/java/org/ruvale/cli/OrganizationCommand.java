@@ -19,6 +19,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(description = "Set up an organization's nodes, and manage the secret key that they share.")
 final class OrganizationCommand {
+  private static final int DEFAULT_REPLICA_COUNT = 3;
+
   @Command(
       name = "prepare",
       description =
@@ -45,7 +47,12 @@ final class OrganizationCommand {
               paramLabel = "NAME",
               description = "Also request an administrator's certificate, for DIR/profile.")
           @Nullable String admin,
-      @Mixin MixDelayOption mixDelay)
+      @Mixin SiteChoices choices,
+      @Option(
+              names = "--allow-two-replicas",
+              description =
+                  "Accept a new site with two replicas, which takes no batch while one is down.")
+          boolean allowsTwoReplicas)
       throws IOException {
     var files = new OrganizationDirectory(directory);
     List<NodeDescriptor> nodes = files.listPreparedNodes();
@@ -53,14 +60,25 @@ final class OrganizationCommand {
     for (String address : requireNonNullElse(nodeAddresses, List.<String>of())) {
       nodes.add(parseNode(organization, address, nodes));
     }
-    String choice = mixDelay.getChoice();
-    if (choice == null && hasReplica(nodes) && !hasReplica(nodes.subList(0, preparedCount))) {
+    String choice = choices.getMixDelay();
+    boolean isNewSite = countReplicas(nodes) > 0 && countReplicas(nodes.subList(0, preparedCount)) == 0;
+    if (choice == null && isNewSite) {
       throw new IllegalArgumentException(
           "a new site needs --mix-delay: the seconds after which a batch that other sites' records do not"
               + " cover is published anyway, which shows the linkers its site, or none to let it wait");
     }
+    Boolean standbyShares = choices.getStandbyShares();
+    checkArgument(
+        !isNewSite || allowsTwoReplicas || countReplicas(nodes) >= DEFAULT_REPLICA_COUNT,
+        "a new site needs %s --node site@HOST, but has %s: each batch is stored on two replicas, so with"
+            + " fewer it can neither add nor withdraw records while one is down. Add one, or pass --allow-two-replicas",
+        DEFAULT_REPLICA_COUNT,
+        countReplicas(nodes));
     Path requestFile =
         files.prepareMembers(organization, nodes.subList(preparedCount, nodes.size()), admin);
+    if (standbyShares != null) {
+      files.setStandbyShares(standbyShares);
+    }
     printRequestFile(choice == null ? requestFile : files.chooseMixDelay(choice));
     System.out.println(
         "Back up " + directory.resolve("organization.key") + ": it cannot be recovered.");
@@ -111,8 +129,8 @@ final class OrganizationCommand {
     System.out.println(OrganizationKeys.read(keyFile).getIngestToken(version));
   }
 
-  private static boolean hasReplica(List<NodeDescriptor> nodes) {
-    return nodes.stream().anyMatch(node -> node.role() == Role.SITE);
+  private static long countReplicas(List<NodeDescriptor> nodes) {
+    return nodes.stream().filter(node -> node.role() == Role.SITE).count();
   }
 
   private static NodeDescriptor parseNode(

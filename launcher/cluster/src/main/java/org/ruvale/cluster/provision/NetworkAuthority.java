@@ -186,7 +186,7 @@ public record NetworkAuthority(Path directory) {
           if (choices.size() != 1) {
             throw new ConfigException(
                 ("the requests of the new site %s need one mix_delay, but have %s, so no member was admitted."
-                        + " The site runs `ruvale organization prepare` with --mix-delay S or --mix-delay none")
+                        + " The site runs `ruvale organization prepare` with --mix-delay S or --mix-delay none, and --standby-shares")
                     .formatted(site, choices));
           }
           choicesBySite.put(site, choices.getFirst());

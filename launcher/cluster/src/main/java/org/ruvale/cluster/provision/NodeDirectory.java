@@ -1,5 +1,6 @@
 package org.ruvale.cluster.provision;
 
+import tools.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,6 +74,13 @@ public record NodeDirectory(Path path) {
       SecretFiles.createDirectory(getDataDirectory());
       AtomicFiles.write(getDataDirectory().resolve(NodeConfig.NEW_SITE_FILE), new byte[0]);
     }
+  }
+
+  /** Sets {@code standby_shares} in the configuration of this replica. */
+  public void setStandbyShares(boolean enabled) throws IOException {
+    ObjectNode config = ConfigFiles.parseTree(Files.readString(getConfigFile())).asObject();
+    config.withObjectProperty("settings").put("standby_shares", enabled);
+    ConfigFiles.write(getConfigFile(), config);
   }
 
   /** Creates the node's next private key beside the current one, and returns the request for it. */

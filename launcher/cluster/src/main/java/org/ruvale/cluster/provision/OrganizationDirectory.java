@@ -78,6 +78,15 @@ public record OrganizationDirectory(Path path) {
     return writePendingRequests();
   }
 
+  /** Sets {@code standby_shares} in the configuration of every replica. */
+  public void setStandbyShares(boolean enabled) throws IOException {
+    for (NodeDescriptor node : listPreparedNodes()) {
+      if (node.role() == Role.SITE) {
+        new NodeDirectory(path.resolve(node.name())).setStandbyShares(enabled);
+      }
+    }
+  }
+
   private Path writePendingRequests() throws IOException {
     return writeRequests(
         listUncertifiedDirectories().stream()
