@@ -35,6 +35,8 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Cover and the mix delay](decisions/mix-delay.md)
 - [Dividing the shuffler](decisions/shuffler-tasks.md)
 - [Standby shares](decisions/standby-shares.md)
+- [Partitioned standby shares, for three or four operators](decisions/partitioned-standby-shares.md)
+- [Layouts on the workers' disks, and three replicas](decisions/worker-layouts.md)
 - [Code systems and whole codes](decisions/code-systems.md)
 - [The order of records of one day](decisions/same-day-order.md)
 

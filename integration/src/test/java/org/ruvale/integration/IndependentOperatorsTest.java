@@ -77,7 +77,9 @@ class IndependentOperatorsTest {
       addNodes(operator, "aggregator", 1);
     }
     addNodes("clinic", "site", 2);
-    pendingCommands.get("clinic").addAll(List.of("--mix-delay=none", "--standby-shares=no", "--allow-two-replicas"));
+    pendingCommands
+        .get("clinic")
+        .addAll(List.of("--mix-delay=none", "--standby-shares=no", "--allow-two-replicas"));
     pendingCommands.get("coordinator").add("--admin=ada");
     admitAddedNodes();
     Path admin = root.resolve("coordinator/profile");

@@ -61,7 +61,8 @@ final class OrganizationCommand {
       nodes.add(parseNode(organization, address, nodes));
     }
     String choice = choices.getMixDelay();
-    boolean isNewSite = countReplicas(nodes) > 0 && countReplicas(nodes.subList(0, preparedCount)) == 0;
+    boolean isNewSite =
+        countReplicas(nodes) > 0 && countReplicas(nodes.subList(0, preparedCount)) == 0;
     if (choice == null && isNewSite) {
       throw new IllegalArgumentException(
           "a new site needs --mix-delay: the seconds after which a batch that other sites' records do not"

@@ -1,6 +1,5 @@
 package org.ruvale.cluster.provision;
 
-import tools.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +18,7 @@ import org.ruvale.security.OrganizationKeys;
 import org.ruvale.security.PemFiles;
 import org.ruvale.security.SecretFiles;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The conventional files of one node: configuration, credentials and data directory. */
 public record NodeDirectory(Path path) {

@@ -5,13 +5,12 @@ import static org.ruvale.circuit.expression.SlotFormat.SPELLING_WIDTH;
 import static org.ruvale.circuit.expression.SlotFormat.SYMBOL_COUNT;
 import static org.ruvale.circuit.expression.SlotFormat.getSymbol;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.query.schema.CodeLiteral;
 import org.ruvale.query.schema.CodePattern;
@@ -64,8 +63,8 @@ public final class CodeListCircuit {
           .add(getBounds(pattern));
     }
     Map<List<Boolean>, Node> rootsBySpelling = new LinkedHashMap<>();
-    boundsBySpelling.forEach(
-        (spelling, bounds) -> rootsBySpelling.put(spelling, buildTrie(bounds, format.codeLength())));
+    boundsBySpelling.forEach((spelling, bounds) ->
+        rootsBySpelling.put(spelling, buildTrie(bounds, format.codeLength())));
     // Each first character has a gate, and the root's last branch stands for the OR over the slots.
     long trieGateCount =
         rootsBySpelling.values().stream()
@@ -80,7 +79,8 @@ public final class CodeListCircuit {
     List<Bit> matches = new ArrayList<>();
     rootsBySpelling.forEach((spelling, root) ->
         slots.forEach(slot ->
-            matches.add(matchNode(root, slot, format, 0).and(format.matchSpelling(spelling, slot)))));
+            matches.add(
+                matchNode(root, slot, format, 0).and(format.matchSpelling(spelling, slot)))));
     return Bit.orAll(matches);
   }
 

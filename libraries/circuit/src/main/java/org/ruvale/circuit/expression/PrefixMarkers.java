@@ -64,7 +64,8 @@ record PrefixMarkers(SortedSet<String> prefixes) {
                           ? format.matchMarker(prefix.charAt(0), prefix.length(), slot)
                           : shorter.and(matchLastCharacter(stem.text(), slot, format)));
         }
-        matchesByPrefix.merge(prefix, match.and(matchLastCharacter(prefix, slot, format)), Bit::xor);
+        matchesByPrefix.merge(
+            prefix, match.and(matchLastCharacter(prefix, slot, format)), Bit::xor);
       }
     }
     List<Bit> matches = new ArrayList<>();

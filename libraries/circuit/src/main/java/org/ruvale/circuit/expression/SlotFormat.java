@@ -234,7 +234,8 @@ public record SlotFormat(int codeLength, int spellingLength, boolean hasMarkers)
   private static Bit matchBinary(int value, IntFunction<Bit> planes, int firstPlane, int width) {
     return Bit.andAll(
         IntStream.range(0, width)
-            .mapToObj(bit -> planes.apply(firstPlane + bit).xor(Bit.constant((value >> bit & 1) == 0)))
+            .mapToObj(
+                bit -> planes.apply(firstPlane + bit).xor(Bit.constant((value >> bit & 1) == 0)))
             .toList());
   }
 }

@@ -2,16 +2,16 @@ package org.ruvale.circuit.expression;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.BitSet;
-import org.junit.jupiter.api.Test;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,7 +64,11 @@ class CodeListCircuitTest {
       boolean expected = !code.isEmpty() && patterns.stream().anyMatch(x -> x.matches(code));
       matchCount += expected ? 1 : 0;
 
-      assertThat(CodeListCircuit.hasCode(createSlots(code.isEmpty() ? List.of() : List.of(code), 1, format), format, patterns))
+      assertThat(
+              CodeListCircuit.hasCode(
+                  createSlots(code.isEmpty() ? List.of() : List.of(code), 1, format),
+                  format,
+                  patterns))
           .as("%s in %s", code, patterns)
           .isSameAs(Bit.constant(expected));
     }
@@ -82,7 +86,8 @@ class CodeListCircuitTest {
   @CsvSource({"I50, 5", "J12-J18, 5", "I20 I21 I25, 5", "I509, 11", "E10 E11 I50, 9"})
   void sendsFewBitsForEachSlot(String patterns, long maxSentBits) {
     List<Bit> planes = new ArrayList<>();
-    IntStream.range(0, new SlotFormat(7, 0, false).getWidth()).forEach(_ -> planes.add(Bit.input()));
+    IntStream.range(0, new SlotFormat(7, 0, false).getWidth())
+        .forEach(_ -> planes.add(Bit.input()));
     List<CodeRange> ranges = Arrays.stream(patterns.split(" ")).map(CodeRange::parse).toList();
 
     Bit match = CodeListCircuit.hasCode(List.of(planes::get), new SlotFormat(7, 0, false), ranges);

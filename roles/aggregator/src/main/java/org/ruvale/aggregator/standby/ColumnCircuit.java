@@ -2,7 +2,6 @@ package org.ruvale.aggregator.standby;
 
 import static java.util.Objects.requireNonNull;
 
-import org.ruvale.circuit.expression.SlotFormat;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.circuit.expression.CodeListCircuit;
 import org.ruvale.circuit.expression.ExpressionCompiler;
+import org.ruvale.circuit.expression.SlotFormat;
 import org.ruvale.engine.column.Column;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
@@ -153,7 +153,9 @@ final class ColumnCircuit {
             .toList();
     var format =
         new SlotFormat(
-            placement.column().getCodeLength(), placement.column().getSpellingLength(), placement.column().getHasMarkers());
+            placement.column().getCodeLength(),
+            placement.column().getSpellingLength(),
+            placement.column().getHasMarkers());
     return CodeListCircuit.hasCode(slots, format, call.patterns());
   }
 

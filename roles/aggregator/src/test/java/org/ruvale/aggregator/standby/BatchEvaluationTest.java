@@ -54,7 +54,10 @@ class BatchEvaluationTest {
   private final Random random = new Random(1);
   private final List<List<String>> rows =
       Stream.generate(() ->
-              random.ints(random.nextInt(SLOT_COUNT + 1), 0, CODES.size()).mapToObj(CODES::get).toList())
+              random
+                  .ints(random.nextInt(SLOT_COUNT + 1), 0, CODES.size())
+                  .mapToObj(CODES::get)
+                  .toList())
           .limit(ROW_COUNT)
           .toList();
 
@@ -81,7 +84,8 @@ class BatchEvaluationTest {
           BitSet actual = new BitSet();
           sharesByParty.stream()
               .filter(shares -> !shares.isEmpty())
-              .forEach(shares -> actual.xor(BitSet.valueOf(requireNonNull(shares.get(chunk)).words())));
+              .forEach(
+                  shares -> actual.xor(BitSet.valueOf(requireNonNull(shares.get(chunk)).words())));
           assertThat(actual).as("chunk %d in %s", index, committee).isEqualTo(expected);
         }
       }
@@ -99,7 +103,8 @@ class BatchEvaluationTest {
 
     for (String operator : OPERATORS) {
       for (StandbyLayout layout : layouts) {
-        assertThat(StandbyChunks.selectShares(splitChunk(layout, 0), layout, operator).getSharesList())
+        assertThat(
+                StandbyChunks.selectShares(splitChunk(layout, 0), layout, operator).getSharesList())
             .hasSize(layout.getOperators().contains(operator) ? layout.getShareCount() - 1 : 0);
       }
     }
@@ -121,11 +126,13 @@ class BatchEvaluationTest {
     return new InMemoryNetwork()
         .runParties(party -> {
           List<AgreedChunk> chunks = new ArrayList<>();
-          for (ChunkFile file : requireNonNull(filesByOperator.get(committee.get(party.getIndex())))) {
+          for (ChunkFile file :
+              requireNonNull(filesByOperator.get(committee.get(party.getIndex())))) {
             var chunk = new SiteChunk("site", chunks.size(), ROW_COUNT);
             chunks.add(new AgreedChunk(chunk, layout, file, new HashMap<>()));
           }
-          var evaluation = new BatchEvaluation(chunks, List.of(column), committee, party.getIndex());
+          var evaluation =
+              new BatchEvaluation(chunks, List.of(column), committee, party.getIndex());
           try {
             evaluation.evaluateLane(party, 0, 1);
           } catch (IOException e) {

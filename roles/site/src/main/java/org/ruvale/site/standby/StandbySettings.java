@@ -2,13 +2,11 @@ package org.ruvale.site.standby;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import org.ruvale.circuit.expression.SlotFormat;
-import org.ruvale.wire.StandbyColumnOrBuilder;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.circuit.expression.CodeListCircuit;
+import org.ruvale.circuit.expression.SlotFormat;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.schema.CodeRange;
@@ -17,6 +15,7 @@ import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.sharing.StandbyLayout;
 import org.ruvale.site.columns.ColumnStore;
 import org.ruvale.wire.StandbyColumn;
+import org.ruvale.wire.StandbyColumnOrBuilder;
 import org.ruvale.wire.StandbyState;
 
 /**
@@ -101,7 +100,7 @@ public record StandbySettings(
           column.getCodeSystem().keepsSpelling()
               ? codeLength + CodeLimits.MAX_PUNCTUATION_COUNT
               : 0,
- column.getCodeSystem().isIcd10() && codeLength >= SlotFormat.MAX_MARKED_LENGTH);
+          column.getCodeSystem().isIcd10() && codeLength >= SlotFormat.MAX_MARKED_LENGTH);
     }
     return description.setWidth(ColumnEncoding.getRange(column).getWidth()).build();
   }
@@ -109,13 +108,14 @@ public record StandbySettings(
   /** Returns the columns of {@code layout} as release 0.3.0 shared them. */
   static List<StandbyColumn> listColumnsOfRelease030(StandbyLayout layout) {
     return layout.getColumns().stream()
-        .map(
-            column -> column.getSlotCount() > 0 ? setSlotFormat(column.toBuilder(), 0, false) : column)
+        .map(column ->
+            column.getSlotCount() > 0 ? setSlotFormat(column.toBuilder(), 0, false) : column)
         .toList();
   }
 
   static SlotFormat getSlotFormat(StandbyColumnOrBuilder column) {
-    return new SlotFormat(column.getCodeLength(), column.getSpellingLength(), column.getHasMarkers());
+    return new SlotFormat(
+        column.getCodeLength(), column.getSpellingLength(), column.getHasMarkers());
   }
 
   private static StandbyColumn setSlotFormat(

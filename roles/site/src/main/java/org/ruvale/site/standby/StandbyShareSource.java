@@ -1,8 +1,5 @@
 package org.ruvale.site.standby;
 
-import org.ruvale.circuit.expression.SlotFormat;
-import java.util.function.IntConsumer;
-import org.ruvale.query.schema.CodeRange;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashFunction;
@@ -14,9 +11,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.ruvale.circuit.expression.CodeListCircuit;
+import java.util.function.IntConsumer;
+import org.ruvale.circuit.expression.SlotFormat;
 import org.ruvale.node.Caches;
 import org.ruvale.query.expression.Input;
+import org.ruvale.query.schema.CodeRange;
 import org.ruvale.sharing.ColumnSharing;
 import org.ruvale.sharing.StandbyChunks;
 import org.ruvale.sharing.StandbyLayout;
@@ -103,7 +102,8 @@ public final class StandbyShareSource {
           CodeLimits.checkCode(column, slot, code);
           EncodedCode encoded =
               encodings.computeIfAbsent(
-                  code, _ -> new EncodedCode(CodeRange.normalizeCode(code), format.listSetBits(code)));
+                  code,
+                  _ -> new EncodedCode(CodeRange.normalizeCode(code), format.listSetBits(code)));
           IntConsumer setBit = bit -> planes[slot * slotWidth + bit][row >>> 6] |= 1L << row;
           for (int bit : encoded.setBits()) {
             setBit.accept(bit);

@@ -1,0 +1,54 @@
+# Partitioned standby shares, for three or four operators
+
+## Problem
+
+With [the first design](standby-shares.md), every worker stored all rows of a site, and every lease evaluated all of them, after a vote of its own triple.
+At 420M rows that is 98 GB on each worker, and N leases send N times the bytes. Shares were tied to the positions of three
+operators, so a site had to opt out before any change, and its batches waited while one operator was down. A change of the dictionary left the site unprotected.
+
+## Who evaluates
+
+| option | verdict |
+|---|---|
+| a site's row owner stores and evaluates it | The largest site is a sixth of all rows, on one triple. Owners also change with row counts and failures |
+| each first lease evaluates its triple's chunks | A hedge or a retry needs the output of a lease that is late or lost, and leases lack different columns |
+| one session for each set of missing columns | No agreement is needed, but leases with different caches evaluate a column twice |
+| **one session for each home and attempt, whose leader names batches of columns** | Chosen. Each column of a chunk is evaluated once, and columns that are requested together share their gates |
+
+A column has only two holders, and the leader is not one for the filters. So the followers forward their requests, which costs half a round trip.
+
+Both holders of a column must use the same sharing, in all leases. The gateway therefore decides for the attempt which sites are replaced, and by which triples.
+That deleted the vote of each lease, and the direct fetches of sites that had opted in, which had bypassed the row owners even while they were online.
+The price is that a worker's fault during a site's outage restarts the attempt.
+
+## Four operators
+
+| option | verdict |
+|---|---|
+| three shares, and the fourth operator duplicates one operator's | Needs no site when operators change. But a committee with both must reshare every input plane, which is more than the circuit itself sends, and does so for good after a retirement. A retired operator's shares stay valid |
+| the operators derive a fourth share | A seed that they could derive from the existing ones is known to the new operator, which gets those. So it needs a new protocol between them |
+| **the site deals one share for each operator, and deals again when they change** | Chosen. No communication in any committee, and each sharing is independent. A site that is offline through an addition and a retirement is unprotected |
+
+The register keeps the previous sharing until the new one is durable. The same mechanism covers new columns and new code limits.
+
+## Code matching
+
+An uncached `has_code` was 90% of the bytes, as each row has 24 slots for 1.9 codes.
+
+| option | bits for `I50`; for `I50.9` | planes a row | verdict |
+|---|---|---|---|
+| before | 143; 287 | 2,801 | |
+| 4 slots for all rows, 20 more for an eighth of them, and a routing network | about 55; 95 | about 1,100 | Not built. It is the only one that also shrinks the shares. But the eighth is either a size that depends on records, or a bound that a sorted export exceeds |
+| a bitmap of all three-character categories | 0; 287 | 5,661 | Not built. A third of the standard code sets are longer codes |
+| a polynomial whose roots are the row's prefixes | 15; 20 | 384 or more for each length | Not built. 3,000 XORs of planes for each prefix, and ranges must be listed |
+| a plane for each decimal digit of characters 2 to 4 | 95; 119 | 3,233 | Counted; part of the next |
+| **with markers of the first slot that has each prefix** | **49; 73** | 3,521 | Chosen |
+
+At most one marked slot matches a prefix, so the OR over the slots becomes an XOR, and merges with the last character's test into one inner product.
+`CodeListCircuitTest` counts the chosen row. Large code sets stay on the trie, which shares more; the compiler estimates both.
+The shares grow by 26%, which works against the goal of fewer bytes a row. The partition more than repays it from three triples on, and the site now uploads once for each operator instead of once for each worker.
+
+## Detection
+
+A paused site took 1 to 4 s to count as failed, and its replicas were probed one after the other. With standby shares a false alarm refuses nothing,
+so all replicas are probed at once, with a least timeout of 0.4 s. It still grows with a replica's recent delays.
