@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
@@ -108,6 +109,20 @@ record LeaseAdmission(
   void retainMemory(long bytes) {
     if (ticket != null) {
       ticket.endEvaluation(bytes);
+    }
+  }
+
+  /** On the leader, runs {@code listener} once, when no older lease delays the selection. */
+  void reportSelection(long selectionBytes, Runnable listener) {
+    if (ticket != null) {
+      var isReported = new AtomicBoolean();
+      ticket.reportProgress(
+          selectionBytes,
+          _ -> {
+            if (!isReported.getAndSet(true)) {
+              listener.run();
+            }
+          });
     }
   }
 

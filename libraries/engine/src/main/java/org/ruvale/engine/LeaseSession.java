@@ -92,6 +92,9 @@ final class LeaseSession {
     // The selection opens nothing, so it runs while the debit is committed.
     sendEvent(AggregatorEvent.newBuilder().setFetched(true));
     CompletableFuture<ControlQuery> debit = attempt.getDebit();
+    admission.reportSelection(
+        leased.chunks().stream().mapToLong(plan::estimateSelectionBytes).sum(),
+        () -> sendEvent(AggregatorEvent.newBuilder().setProgress(0)));
     List<Selected> selected =
         new SelectionStage(leased, plan, admission, runner).selectPersons(fetched, timer);
     admission.releaseColumns();

@@ -11,12 +11,19 @@ final class LeaseProgress {
 
   private @Nullable Report first;
   private @Nullable Report last;
+  private double oldestSinceSeconds = Double.POSITIVE_INFINITY;
 
   void addReport(double share, double nowSeconds) {
-    if (last == null || share > last.share()) {
+    oldestSinceSeconds = Math.min(oldestSinceSeconds, nowSeconds);
+    if (share > (last == null ? 0 : last.share())) {
       last = new Report(share, nowSeconds);
       first = first == null ? last : first;
     }
+  }
+
+  /** Returns for how long the lease has been its triple's oldest, without evaluating anything. */
+  double computeSelectionSeconds(double nowSeconds) {
+    return last == null ? Math.max(0, nowSeconds - oldestSinceSeconds) : 0;
   }
 
   /** For a finished lease: returns about the share at which it has ended, or 1 without a report. */

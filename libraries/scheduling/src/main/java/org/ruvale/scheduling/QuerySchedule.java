@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * The leases of one query: events in, leases out. One thread uses it.
@@ -29,7 +30,9 @@ public final class QuerySchedule {
   /** A hedge is older than most of its triple's work, and so takes at most this many durations. */
   private static final double MAX_HEDGE_DURATION_RATIO = 2;
 
-  /** A triple is slow if a lease's progress leaves this many times the median lease's duration. */
+  /**
+   * A triple is slow if a lease's progress leaves this many times the median lease's duration, or if its selection has taken as long.
+   */
   private static final double SLOW_DURATION_RATIO = 2;
 
   /**
@@ -116,17 +119,18 @@ public final class QuerySchedule {
     int firstIndex = nodes.size();
     synchronized (loads) {
       loads.advanceTime(nowSeconds);
+      SlowTriples slowTriples = loads.getSlowTriples();
+      UnaryOperator<TripleGroup> filterGroup =
+          roots.isEmpty() ? x -> slowTriples.filterGroup(x, nowSeconds) : slowTriples::filterGroup;
       // Only a query that needs all memory, or a warm-up, uses the slow triples.
       Supplier<List<TripleGroup>> listFastGroups =
           policy != Policy.EARLIEST_FINISH
               ? listGroups
-              : () ->
-                  listGroups.get().stream()
-                      .map(x -> loads.getSlowTriples().filterGroup(x, nowSeconds))
-                      .toList();
+              : () -> listGroups.get().stream().map(filterGroup).toList();
       if (roots.isEmpty()) {
         chooseDivision(TaskPlacement.createAllTasks(), listFastGroups.get())
             .ifPresent(choice -> addLeases(choice, roots, false, nowSeconds));
+        roots.forEach(root -> slowTriples.recordProbe(root.lease.triple(), nowSeconds));
       } else {
         roots.forEach(root -> repeatTasks(root, listFastGroups, nowSeconds));
       }
@@ -151,7 +155,9 @@ public final class QuerySchedule {
     }
   }
 
-  /** {@code share} is the part of its evaluation that {@code lease} has done, at its full speed. */
+  /**
+   * {@code share} is the part of its evaluation that {@code lease} has done, at its full speed. It is 0 during the selection.
+   */
   public void recordProgress(Lease lease, double share, double nowSeconds) {
     nodes.get(lease.index()).progress.addReport(share, nowSeconds);
   }
@@ -170,6 +176,7 @@ public final class QuerySchedule {
       loads.removeLease(lease, true, nowSeconds);
       node.state = State.EVALUATED;
       recordFinish(node, nowSeconds);
+      loads.getSlowTriples().recordWin(lease.triple(), node.grantedAtSeconds, nowSeconds);
       roots.forEach(root -> revokeLosers(root, Node::hasEvaluated, nowSeconds));
     }
   }
@@ -245,38 +252,50 @@ public final class QuerySchedule {
     }
   }
 
-  /**
-   * Gives a lease's tasks to their other homes, once it has more time left than those would need.
-   * It has as much left as it is late, or on a slow triple any time, unless its progress shows
-   * less.
-   */
+  /** Gives a lease's tasks to their other homes, if it is late or its triple is slow. */
   private void hedgeIfLate(Node node, Supplier<List<TripleGroup>> listGroups, double nowSeconds) {
-    int medianIndex = (roots.size() - 1) / 2;
-    if (!(isDebited ? node.isRunning() : node.state == State.FETCHING)
-        || finishes.size() <= medianIndex) {
+    if (!(isDebited ? node.isRunning() : node.state == State.FETCHING)) {
       return;
+    }
+    String triple = node.lease.triple();
+    Supplier<Optional<Choice>> chooseHedge =
+        () -> chooseDivision(node.lease.tasks(), removeTriple(listGroups.get(), triple));
+    Optional<Choice> hedge = chooseLateHedge(node, chooseHedge, nowSeconds);
+    SlowTriples slowTriples = loads.getSlowTriples();
+    // The debit would revoke an earlier hedge of a lease that has fetched.
+    if (hedge.isEmpty() && isDebited && slowTriples.containsTriple(triple)) {
+      hedge = chooseHedge.get().filter(x -> x.division().tasksByTriple().keySet().stream().noneMatch(slowTriples::containsTriple));
+    }
+    hedge.ifPresent(choice -> addLeases(choice, node.children, true, nowSeconds));
+  }
+
+  /**
+   * Returns a hedge once the lease has more time left than that would need. It has as much left as
+   * it is late, unless its progress shows less. Also records whether its triple is slow.
+   */
+  private Optional<Choice> chooseLateHedge(
+      Node node, Supplier<Optional<Choice>> chooseHedge, double nowSeconds) {
+    int medianIndex = (roots.size() - 1) / 2;
+    if (finishes.size() <= medianIndex) {
+      return Optional.empty();
     }
     Finish median = finishes.get(medianIndex);
     double taskRatio = (double) node.lease.tasks().cardinality() / median.taskCount();
     double expectedSeconds = median.durationSeconds() * Math.max(1, taskRatio);
-    double lateSeconds = computeStageSeconds(node, nowSeconds) - expectedSeconds;
-    String triple = node.lease.triple();
-    if (node.progress.extrapolateSeconds(median.endShare()).orElse(0)
-        > MIN_LATE_SECONDS + SLOW_DURATION_RATIO * expectedSeconds) {
-      loads.getSlowTriples().addTriple(triple, nowSeconds);
+    double stageSeconds = computeStageSeconds(node, nowSeconds);
+    double selectionSeconds = Math.min(stageSeconds, node.progress.computeSelectionSeconds(nowSeconds));
+    double slowSeconds =
+        node.progress.extrapolateSeconds(median.endShare()).orElse(selectionSeconds);
+    if (slowSeconds > MIN_LATE_SECONDS + SLOW_DURATION_RATIO * expectedSeconds) {
+      loads.getSlowTriples().addTriple(node.lease.triple(), nowSeconds);
     }
     double remainingSeconds =
         Math.min(
             node.progress.estimateRemainingSeconds(median.endShare(), nowSeconds),
-            loads.getSlowTriples().containsTriple(triple, nowSeconds)
-                ? Double.POSITIVE_INFINITY
-                : lateSeconds);
-    if (remainingSeconds
-        > Math.max(MIN_LATE_SECONDS, (LATE_DURATION_RATIO - 1) * expectedSeconds)) {
-      chooseDivision(node.lease.tasks(), removeTriple(listGroups.get(), triple))
-          .filter(choice -> estimateHedgeSeconds(choice, expectedSeconds) < remainingSeconds)
-          .ifPresent(choice -> addLeases(choice, node.children, true, nowSeconds));
-    }
+            stageSeconds - expectedSeconds);
+    return remainingSeconds > Math.max(MIN_LATE_SECONDS, (LATE_DURATION_RATIO - 1) * expectedSeconds)
+        ? chooseHedge.get().filter(x -> estimateHedgeSeconds(x, expectedSeconds) < remainingSeconds)
+        : Optional.empty();
   }
 
   /**
@@ -381,6 +400,9 @@ public final class QuerySchedule {
       revokeChildren(node, nowSeconds);
     } else {
       if (isCovered(node.children, isDone)) {
+        if (node.isRunning()) {
+          loads.getSlowTriples().recordLoss(node.lease.triple());
+        }
         revokeLease(node, nowSeconds);
       }
       node.children.forEach(child -> revokeLosers(child, isDone, nowSeconds));

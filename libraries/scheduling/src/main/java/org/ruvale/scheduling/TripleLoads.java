@@ -49,7 +49,7 @@ public final class TripleLoads {
   /** Returns those of {@code usable} that are fast enough to supply the leases' rows, or all. */
   public List<String> selectRowOwners(List<String> usable) {
     List<String> fastTriples =
-        usable.stream().filter(x -> getRelativeRate(x) >= MIN_OWNER_RELATIVE_RATE).toList();
+        usable.stream().filter(x -> getRelativeRate(x) >= MIN_OWNER_RELATIVE_RATE).filter(x -> !slowTriples.containsTriple(x)).toList();
     return fastTriples.isEmpty() ? usable : fastTriples;
   }
 
@@ -73,7 +73,6 @@ public final class TripleLoads {
     return recentDivisions;
   }
 
-  /** The caller must hold this object's lock. */
   SlowTriples getSlowTriples() {
     return slowTriples;
   }

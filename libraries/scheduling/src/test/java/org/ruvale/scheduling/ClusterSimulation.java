@@ -76,6 +76,12 @@ final class ClusterSimulation extends Ticker {
 
   Duration timeout = Duration.ofSeconds(60);
 
+  /** The standard deviation of the logarithm of a query's work, given its price. */
+  double costSigma = 0.5;
+
+  /** The part of a lease's work that precedes its evaluation, and so reports a progress of 0. */
+  double selectionShare;
+
   /** Simulations with one seed get the same queries at the same times. */
   private final SplittableRandom workload;
 
@@ -156,7 +162,7 @@ final class ClusterSimulation extends Ticker {
     query.project = project;
     query.submittedAt = now;
     query.price = 1 + costs.nextExponential() * (MEAN_PRICE - 1);
-    query.work = query.price / MEAN_PRICE * Math.exp(costs.nextGaussian(-0.125, 0.5));
+    query.work = query.price / MEAN_PRICE * Math.exp(costs.nextGaussian(-costSigma * costSigma / 2, costSigma));
     queries.add(query);
     try {
       query.entry = queue.reserveEntry(project, query.price, queryTimeout);
@@ -232,10 +238,12 @@ final class ClusterSimulation extends Ticker {
       }
     } else if (!run.isEvaluated && query.debitedAt < now) {
       double work = Math.min(run.remainingWork, run.triple.availableWork);
+      double evaluationWork = (1 - selectionShare) * run.totalWork;
       if (run.triple.availableWork == run.triple.speed * STEP_SECONDS / triples.size()
-          && run.totalWork > 0) {
+          && run.totalWork > 0
+          && !query.entry.isBackground()) {
         query.schedule.recordProgress(
-            run.lease, Math.floor(16 * (1 - run.remainingWork / run.totalWork)) / 16, now);
+            run.lease, Math.floor(16 * Math.max(0, 1 - run.remainingWork / evaluationWork)) / 16, now);
       }
       run.triple.availableWork -= work;
       run.remainingWork -= work;

@@ -2,11 +2,13 @@ package org.ruvale.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.scheduling.ClusterSimulation.Triple;
 
 /** The longest wait on few triples, which together finish 5 queries a second. */
@@ -43,6 +45,18 @@ class FailoverSimulationTest {
     assertAllAnsweredWithin10Seconds(cluster);
   }
 
+  /** A third of a lease's bytes precede its evaluation, as with uncached columns. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.05, 0.01})
+  void slowLinkDelaysQueriesLittleMoreThanALostTriple(double relativeSpeed) {
+    double lostSeconds =
+        measureLongestWait(cluster -> cluster.killTriple(cluster.triples.getLast()));
+    double slowSeconds =
+        measureLongestWait(cluster -> cluster.triples.getLast().speed *= relativeSpeed);
+
+    assertThat(slowSeconds).isLessThan(1.3 * lostSeconds);
+  }
+
   @ParameterizedTest
   @MethodSource("listCases")
   void queriesFinishWhileWorkersFailInTurn(long seed, int tripleCount) {
@@ -56,6 +70,23 @@ class FailoverSimulationTest {
     }
 
     assertAllAnsweredWithin10Seconds(cluster);
+  }
+
+  /** Returns the mean over ten seeds of the longest wait on two triples. */
+  private static double measureLongestWait(Consumer<ClusterSimulation> injectFault) {
+    double totalSeconds = 0;
+    for (long seed = 1; seed <= 10; seed++) {
+      ClusterSimulation cluster = createCluster(seed, 2);
+      cluster.costSigma = 0.8;
+      cluster.selectionShare = 0.35;
+      cluster.runLoad(30, 1);
+      injectFault.accept(cluster);
+      cluster.runLoad(100, 1);
+      cluster.runLoad(30, 0);
+      totalSeconds +=
+          cluster.listQueries(_ -> true).stream().mapToDouble(x -> x.waitSeconds).max().orElseThrow();
+    }
+    return totalSeconds / 10;
   }
 
   private static ClusterSimulation createCluster(long seed, int tripleCount) {

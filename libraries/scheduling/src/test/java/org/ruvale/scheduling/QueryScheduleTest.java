@@ -1,11 +1,11 @@
 package org.ruvale.scheduling;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.ruvale.scheduling.QuerySchedule.Policy;
 
@@ -78,19 +78,54 @@ class QueryScheduleTest {
   }
 
   @Test
-  void slowProgressIsHedgedAtOnceAndExcludesItsTripleForATime() {
+  void slowProgressIsHedgedAtOnceAndExcludesItsTriple() {
     var _ = new QuerySchedule(loads, 30, Policy.EARLIEST_FINISH).grantLeases(this::listGroups, 1);
     schedule.recordProgress(late, 0.1, 0.4);
     schedule.recordProgress(late, 0.2, 0.9);
-    assertDividesTasks(grantLeases(1), late);
 
-    Function<Double, List<Lease>> startQuery =
-        seconds ->
-            new QuerySchedule(loads, 100, Policy.EARLIEST_FINISH)
-                .grantLeases(this::listGroups, seconds);
-    assertThat(startQuery.apply(10.0))
-        .noneMatch(x -> x.triple().equals(late.triple()) || x.rowOwners().contains(late.triple()));
-    assertThat(startQuery.apply(12.0)).anyMatch(x -> x.triple().equals(late.triple()));
+    assertDividesTasks(grantLeases(1), late);
+    assertThat(startQuery(2.9).listLiveLeases()).noneMatch(this::usesLateTriple);
+  }
+
+  @Test
+  void selectionOfTwiceTheDurationExcludesItsTriple() {
+    var _ = new QuerySchedule(loads, 30, Policy.EARLIEST_FINISH).grantLeases(this::listGroups, 1);
+    schedule.recordProgress(late, 0, 0);
+
+    assertThat(grantLeases(2.2)).isEmpty();
+    assertDividesTasks(grantLeases(2.4), late);
+    assertThat(startQuery(2.5).listLiveLeases()).noneMatch(this::usesLateTriple);
+  }
+
+  @Test
+  void slowTripleGetsSingleHedgedLeasesUntilTwoInARowWin() {
+    schedule.recordProgress(late, 0.1, 0.4);
+    schedule.recordProgress(late, 0.2, 0.9);
+    var _ = grantLeases(1);
+    schedule.close(1);
+    double nowSeconds = 0;
+
+    for (boolean isWin : List.of(false, true, false, true, true)) {
+      nowSeconds += 20;
+      QuerySchedule query = startQuery(nowSeconds);
+      List<Lease> leases = query.listLiveLeases();
+      Lease probe = leases.stream().filter(this::usesLateTriple).collect(onlyElement());
+      assertThat(probe.rowOwners()).doesNotContain(late.triple());
+      List<Lease> hedges = query.grantLeases(this::listGroups, nowSeconds);
+      assertDividesTasks(hedges, probe);
+      QuerySchedule nextQuery = startQuery(nowSeconds);
+      assertThat(nextQuery.listLiveLeases()).noneMatch(this::usesLateTriple);
+
+      for (Lease lease : isWin ? List.of(probe) : hedges) {
+        query.recordEvaluated(lease, nowSeconds + 1);
+      }
+      query.close(nowSeconds + 1);
+      nextQuery.close(nowSeconds + 1);
+    }
+
+    QuerySchedule query = startQuery(nowSeconds + 1);
+    assertThat(query.listLiveLeases()).hasSize(3).allMatch(this::usesLateTriple);
+    assertThat(query.grantLeases(this::listGroups, nowSeconds + 1)).isEmpty();
   }
 
   /** The query sends half of its estimated bytes. */
@@ -133,6 +168,18 @@ class QueryScheduleTest {
     assertDividesTasks(retries, lost);
     assertThat(schedule.takeRevokedLeases()).containsExactly(lost);
     assertThat(schedule.listWinners()).containsAll(retries).containsAll(first.subList(1, 3));
+  }
+
+  /** Returns a query whose leases have fetched, after its debit. */
+  private QuerySchedule startQuery(double nowSeconds) {
+    var query = new QuerySchedule(loads, 100, Policy.EARLIEST_FINISH);
+    query.grantLeases(this::listGroups, nowSeconds).forEach(x -> query.recordFetched(x, nowSeconds));
+    query.recordDebit(nowSeconds);
+    return query;
+  }
+
+  private boolean usesLateTriple(Lease lease) {
+    return lease.triple().equals(late.triple()) || lease.rowOwners().contains(late.triple());
   }
 
   private void assertDividesTasks(List<Lease> leases, Lease parent) {
