@@ -38,6 +38,13 @@ public final class JvmOptions {
           "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=2",
           "-Dorg.apache.ratis.thirdparty.io.netty.eventLoopThreads=2");
 
+  /**
+   * These halve the optimizing compiler's time, and the compiled code is as fast; see
+   * journal/decisions/jvm-options.md.
+   */
+  private static final List<String> INLINING_LIMITS =
+      List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000");
+
   /** More site replicas than this on one machine would not fit 128 GB with the usual options. */
   private static final int MAX_LARGE_REPLICA_COUNT = 64;
 
@@ -139,9 +146,6 @@ public final class JvmOptions {
                   "-XX:MaxHeapFreeRatio=30",
                   "-XX:SurvivorRatio=3",
                   "-XX:G1HeapRegionSize=4m",
-                  // Half the compiler's time in a first load; see journal/decisions/site-load.md.
-                  "-XX:FreqInlineSize=100",
-                  "-XX:InlineSmallCode=1000",
                   // Else it is compiled into each of its five callers, for 0.5 s each.
                   "-XX:CompileCommand=dontinline,org.ruvale.site.share.ColumnShareSource::shareChunk",
                   "-XX:+UnlockExperimentalVMOptions",
@@ -191,6 +195,9 @@ public final class JvmOptions {
           case CONTROL, GATEWAY, ADMIN ->
               List.of("-Xms64m", "-XX:TieredStopAtLevel=1", formatGcThreads(machine, 2));
         });
+    if (role == Role.SITE || role == Role.AGGREGATOR) {
+      options.addAll(INLINING_LIMITS);
+    }
     if (role == Role.SITE && machine.roles().count(Role.SITE) > MAX_OPTIMIZED_REPLICA_COUNT) {
       boolean isSmall = machine.roles().count(Role.SITE) > MAX_LARGE_REPLICA_COUNT;
       options.addAll(isSmall ? SMALL_SITE : List.of());
