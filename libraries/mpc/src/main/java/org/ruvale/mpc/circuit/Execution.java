@@ -170,7 +170,7 @@ public final class Execution {
     for (; code.isInRound(position, round); position++) {
       long[] share = pool.allocate(countWords(position));
       party.receiveRerandomized(share, countWords(position));
-      Peer sender = party.getReshareTarget().getOpposite();
+      Peer sender = party.getReshareSource();
       int register = getShareRegister(position, sender);
       registers[register] = share;
       requireNonNull(check).addShare(register, code.getRowCount(position), sender);

@@ -51,7 +51,7 @@ final class ColumnShuffle {
     this.wordCount = wordCount;
     this.pool = pool;
     for (Peer peer : Peer.values()) {
-      if (role == ShuffleRole.MIDDLE || peer != role.getOtherOpener()) {
+      if (role == ShuffleRole.MIDDLE || peer != role.getOtherOpener(party)) {
         Prg prg = party.getPrg(peer).fork();
         shuffles.put(peer, new Shuffle(prg.drawPermutation(Long.SIZE * wordCount), prg));
       }
@@ -64,8 +64,8 @@ final class ColumnShuffle {
 
   private int[] computeOrder() {
     return role == ShuffleRole.MIDDLE
-        ? selectIndexes(getShuffle(Peer.PREVIOUS).order(), getShuffle(Peer.NEXT).order())
-        : getShuffle(role.getOtherOpener().getOpposite()).order();
+        ? selectIndexes(getShuffle(party.getReshareTarget()).order(), getShuffle(party.getReshareSource()).order())
+        : getShuffle(role.getOtherOpener(party).getOpposite()).order();
   }
 
   /** Returns zero unless the permutation has changed since it was drawn. */
@@ -88,7 +88,7 @@ final class ColumnShuffle {
       rows.get(row).readWords(source.words(), row * wordCount, wordCount);
     }
     int length = rows.size() * wordCount;
-    Peer otherSender = role == ShuffleRole.FIRST ? Peer.NEXT : Peer.PREVIOUS;
+    Peer otherSender = role == ShuffleRole.FIRST ? party.getReshareSource() : party.getReshareTarget();
     getShuffle(otherSender).masks().maskWords(source.words(), length);
     source.clearRows(rows.size());
     source.transpose();
@@ -102,13 +102,13 @@ final class ColumnShuffle {
 
     convertMessage(message, rows.size());
     if (role == ShuffleRole.MIDDLE) {
-      Values masks = drawMasks(Peer.NEXT, rows.size(), syndrome);
+      Values masks = drawMasks(party.getReshareSource(), rows.size(), syndrome);
       PlaneKernels.addRun(message.words(), 0, masks.matrix().words(), 0, length);
       digest[0] ^= masks.digest();
       pool.release(masks.matrix().words());
     }
-    party.send(Peer.PREVIOUS, message.words(), length);
-    party.send(Peer.PREVIOUS, digest, 1);
+    party.send(party.getReshareTarget(), message.words(), length);
+    party.send(party.getReshareTarget(), digest, 1);
     pool.release(message.words());
     return sourceDigest;
   }
@@ -117,8 +117,8 @@ final class ColumnShuffle {
   Values receiveColumn(int rowCount) {
     LaneMatrix matrix = LaneMatrix.allocate(pool, wordCount);
     long[] digest = new long[1];
-    party.receive(Peer.NEXT, matrix.words(), rowCount * wordCount);
-    party.receive(Peer.NEXT, digest, 1);
+    party.receive(party.getReshareSource(), matrix.words(), rowCount * wordCount);
+    party.receive(party.getReshareSource(), digest, 1);
     matrix.clearRows(rowCount);
     convertMessage(matrix, rowCount);
     return new Values(matrix, digest[0]);
@@ -126,7 +126,7 @@ final class ColumnShuffle {
 
   /** At the last party, returns the masks of the middle party's next message. */
   Values drawLastMasks(int rowCount, Syndrome syndrome) {
-    Values masks = drawMasks(Peer.PREVIOUS, rowCount, syndrome);
+    Values masks = drawMasks(party.getReshareTarget(), rowCount, syndrome);
     convertMessage(masks.matrix(), rowCount);
     return masks;
   }

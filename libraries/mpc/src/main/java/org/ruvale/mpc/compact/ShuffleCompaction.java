@@ -70,7 +70,7 @@ public final class ShuffleCompaction {
     this.party = party;
     this.input = input;
     this.pool = pool;
-    role = ShuffleRole.findRole(party.getIndex(), input.middleParty());
+    role = ShuffleRole.findRole(party, input.middleParty());
     outputWordCount = countOutputWords(input.capacity());
     source = new ShuffleSource(party, role, input.table(), input.padding());
     shuffle = new ColumnShuffle(party, role, source.countWords(), pool);
@@ -167,11 +167,11 @@ public final class ShuffleCompaction {
     if (role == ShuffleRole.LAST) {
       PlaneKernels.addRun(marks, 0, shuffle.readMarks(terms.getLast(), true), 0, marks.length);
     }
-    party.send(role.getOtherOpener(), marks, marks.length);
+    party.send(role.getOtherOpener(party), marks, marks.length);
   }
 
   private void openMarks() {
-    party.receiveAndAdd(role.getOtherOpener(), marks, marks.length);
+    party.receiveAndAdd(role.getOtherOpener(party), marks, marks.length);
     if (Arrays.stream(marks).map(Long::bitCount).sum() != input.capacity()) {
       throw new CorruptShareException("the number of shuffled members differs from the capacity");
     }
@@ -196,7 +196,7 @@ public final class ShuffleCompaction {
       receiveMessage(column);
       keepValues(column);
     }
-    laterChecks.addCommonDigest(role.getOtherOpener(), lanesHash);
+    laterChecks.addCommonDigest(role.getOtherOpener(party), lanesHash);
     laterChecks.addLocalError(lanesHash ^ Arrays.hashCode(lanes));
     if (role == ShuffleRole.LAST) {
       laterChecks.addLocalError(

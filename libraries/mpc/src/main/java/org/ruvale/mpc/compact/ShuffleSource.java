@@ -7,7 +7,6 @@ import java.util.stream.LongStream;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.Party;
-import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.RowDigests;
 import org.ruvale.mpc.party.SharedPlane;
 
@@ -60,7 +59,7 @@ final class ShuffleSource {
         case AdditiveTable additive -> {
           long[] plane = additive.planes().get(index);
           if (role == ShuffleRole.MIDDLE) {
-            party.receiveAndAdd(Peer.NEXT, plane, additive.countPlaneWords(index));
+            party.receiveAndAdd(party.getReshareSource(), plane, additive.countPlaneWords(index));
           }
           rows.addAll(BitRow.listRows(plane, null, rowCounts.get(index), table.wordCount()));
         }
@@ -85,17 +84,17 @@ final class ShuffleSource {
   private void sendThirdShare(AdditiveTable additive) {
     for (int index = 0; index < additive.planes().size(); index++) {
       long[] plane = additive.planes().get(index);
-      party.getPrg(role.getOtherOpener()).maskWords(plane, additive.countPlaneWords(index));
+      party.getPrg(role.getOtherOpener(party)).maskWords(plane, additive.countPlaneWords(index));
       if (role == ShuffleRole.LAST) {
-        party.send(Peer.PREVIOUS, plane, additive.countPlaneWords(index));
+        party.send(party.getReshareTarget(), plane, additive.countPlaneWords(index));
       }
     }
   }
 
-  /** The first party's two shares and the middle party's own one are a 2-of-2 sharing. */
+  /** The first party's two shares and the one that it lacks are a 2-of-2 sharing. */
   private List<BitRow> listRows(SharedPlane plane, int rowCount, int wordCount) {
-    long[] addend = role == ShuffleRole.FIRST ? plane.previous() : null;
-    return BitRow.listRows(plane.own(), addend, rowCount, wordCount);
+    long[] addend = role == ShuffleRole.FIRST ? plane.getCommonShare(party.getReshareTarget()) : null;
+    return BitRow.listRows(plane.getCommonShare(party.getReshareSource()), addend, rowCount, wordCount);
   }
 
   private long[] digestRows() {
@@ -121,9 +120,9 @@ final class ShuffleSource {
   private long[] digestUnreadCopies(SharedPlane plane, int rowCount, int wordCount) {
     long[] digests = new long[rowCount];
     for (int row = 0; row < rowCount && role != ShuffleRole.FIRST; row++) {
-      digests[row] = RowDigests.digestRow(plane.previous(), row * wordCount, wordCount);
+      digests[row] = RowDigests.digestRow(plane.getCommonShare(party.getReshareTarget()), row * wordCount, wordCount);
       if (role == ShuffleRole.LAST) {
-        digests[row] ^= RowDigests.digestRow(plane.own(), row * wordCount, wordCount);
+        digests[row] ^= RowDigests.digestRow(plane.getCommonShare(party.getReshareSource()), row * wordCount, wordCount);
       }
     }
     return digests;

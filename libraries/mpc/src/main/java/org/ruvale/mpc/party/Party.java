@@ -93,6 +93,11 @@ public final class Party {
     return reshareTarget;
   }
 
+  /** Returns the peer whose reshare target this party is. */
+  public Peer getReshareSource() {
+    return reshareTarget.getOpposite();
+  }
+
   /**
    * Chooses the direction of resharing, between two protocols and equally on the three parties. A
    * direction uses three of the six one-way links, so concurrent batches should use both.
@@ -103,7 +108,7 @@ public final class Party {
 
   /** Receives the share that this party has in common with the peer that is not its target. */
   public void receiveRerandomized(long[] share, int length) {
-    receive(reshareTarget.getOpposite(), share, length);
+    receive(getReshareSource(), share, length);
   }
 
   /**
