@@ -37,6 +37,9 @@ import org.ruvale.mpc.party.SharedPlane;
  * tally of other chunks would spend the gates of all planes on each.
  */
 final class BatchEvaluator {
+  /** The units that wait for their tally take at most a quarter of a pass's memory. */
+  private static final int UNIT_MEMORY_FACTOR = 4;
+
   private final Party party;
   private final RecordProgram records;
   private final TallyProgram tally;
@@ -165,9 +168,13 @@ final class BatchEvaluator {
     for (List<Piece> pass : cutPasses(chunks, true)) {
       List<Chunk> inputs = pass.stream().map(piece -> piece.sliceChunk(chunks)).toList();
       int wordCount = records.countUnitWords(inputs);
+      List<SharedPlane> units;
+      // Closing the pool frees the records' planes for the tally and for other batches.
       try (PlanePool pool = PlanePool.acquire()) {
-        List<SharedPlane> units = allocatePlanes(usedPlanes, wordCount, pool);
+        units = allocatePlanes(usedPlanes, wordCount, pool);
         records.evaluate(party, inputs, listGoals(chunks, pass), units, maxWordsPerPass, pool);
+      }
+      try (PlanePool pool = PlanePool.acquire()) {
         consumeUnits(usedPlanes, units, wordCount, pool);
         units.forEach(pool::release);
       }
@@ -188,23 +195,33 @@ final class BatchEvaluator {
     for (int plane = 0; plane < usedPlanes.cardinality(); plane++) {
       units.add(joinField(plane, tables, wordCount));
     }
-    long passCount =
-        Math.ceilDiv(wordCount * tally.estimateMemoryBitsPerUnit(usedPlanes), maxWordsPerPass);
-    int step = (int) Math.ceilDiv(wordCount, Math.max(1, passCount));
-    for (int from = 0; from < wordCount; from += step) {
-      int length = Math.min(step, wordCount - from);
-      try (PlanePool pool = PlanePool.acquire()) {
-        List<SharedPlane> pass = allocatePlanes(usedPlanes, length, pool);
-        for (int plane = 0; plane < pass.size(); plane++) {
-          units.get(plane).copyTo(from, pass.get(plane), 0, length);
-        }
-        consumeUnits(usedPlanes, pass, length, pool);
-        pass.forEach(pool::release);
-      }
+    try (PlanePool pool = PlanePool.acquire()) {
+      consumeUnits(usedPlanes, units, wordCount, pool);
     }
   }
 
+  /** A tally can need far more memory than the records, so it has passes of its own. */
   private void consumeUnits(
+      BitSet usedPlanes, List<SharedPlane> units, int wordCount, PlanePool pool) {
+    long passCount =
+        Math.ceilDiv(wordCount * tally.estimateMemoryBitsPerUnit(usedPlanes), maxWordsPerPass);
+    if (passCount <= 1) {
+      consumePass(usedPlanes, units, wordCount, pool);
+      return;
+    }
+    int step = (int) Math.ceilDiv(wordCount, passCount);
+    for (int from = 0; from < wordCount; from += step) {
+      int length = Math.min(step, wordCount - from);
+      List<SharedPlane> pass = allocatePlanes(usedPlanes, length, pool);
+      for (int plane = 0; plane < pass.size(); plane++) {
+        units.get(plane).copyTo(from, pass.get(plane), 0, length);
+      }
+      consumePass(usedPlanes, pass, length, pool);
+      pass.forEach(pool::release);
+    }
+  }
+
+  private void consumePass(
       BitSet usedPlanes, List<SharedPlane> units, int wordCount, PlanePool pool) {
     if (computesTotals) {
       tally.addTotals(party, dealer, usedPlanes, units, wordCount, pool, totals);
@@ -262,7 +279,7 @@ final class BatchEvaluator {
     return joined;
   }
 
-  /** The tally's memory counts only if it follows in the same pass. */
+  /** The units count only if their tally follows each pass. */
   private List<List<Piece>> cutPasses(List<Chunk> chunks, boolean includesTally) {
     var passes = new Passes(maxWordsPerPass);
     for (Chunk chunk : chunks) {
@@ -270,7 +287,7 @@ final class BatchEvaluator {
           records.getMemoryBitsPerPerson(chunk.getShape(), requireNonNull(goalsByChunk.get(chunk)));
       if (includesTally) {
         BitSet usedPlanes = records.getUsedPlanes(chunk.getShape());
-        long tallyBits = countUnits(chunk) * tally.estimateMemoryBitsPerUnit(usedPlanes);
+        long tallyBits = countUnits(chunk) * Math.min(tally.estimateMemoryBitsPerUnit(usedPlanes), UNIT_MEMORY_FACTOR * 2L * usedPlanes.cardinality());
         passes.addChunk(chunk, recordBits, tallyBits, true);
       } else {
         passes.addChunk(chunk, recordBits, 0, false);
