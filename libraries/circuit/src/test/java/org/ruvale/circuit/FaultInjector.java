@@ -25,7 +25,10 @@ public final class FaultInjector {
     SAME_BIT
   }
 
-  private static final ThreadLocal<FaultInjector> CURRENT = new ThreadLocal<>();
+  /** A replay's own thread inherits the fault. */
+  private static final ThreadLocal<FaultInjector> CURRENT = new InheritableThreadLocal<>();
+
+  private static final ThreadLocal<Integer> REPLAY_DEPTH = ThreadLocal.withInitial(() -> 0);
 
   /** Omits the calls of replays, whose faults would only make the checks look better. */
   final Map<String, Integer> callCountsBySite = new TreeMap<>();
@@ -36,7 +39,6 @@ public final class FaultInjector {
   private final SplittableRandom random;
   private final long bit;
   private final Deque<Runnable> undoActions = new ArrayDeque<>();
-  private int replayDepth;
 
   FaultInjector(Effect effect, String faultySite, int faultyCall, long seed) {
     this.effect = effect;
@@ -52,9 +54,7 @@ public final class FaultInjector {
   }
 
   public static void addReplayDepth(int increment) {
-    if (CURRENT.get() != null) {
-      CURRENT.get().replayDepth += increment;
-    }
+    REPLAY_DEPTH.set(REPLAY_DEPTH.get() + increment);
   }
 
   public static void injectFault(Object array, String site) {
@@ -77,7 +77,7 @@ public final class FaultInjector {
       return;
     }
     boolean isDue =
-        replayDepth == 0 && callCountsBySite.merge(site, 1, Integer::sum) == faultyCall + 1;
+        REPLAY_DEPTH.get() == 0 && callCountsBySite.merge(site, 1, Integer::sum) == faultyCall + 1;
     long firstWord = array.get(ValueLayout.JAVA_LONG_UNALIGNED, 0);
     long error =
         switch (effect) {

@@ -14,7 +14,7 @@ import org.ruvale.mpc.party.Syndrome;
  * protocol; one that repeats on equal inputs is left to {@code SelfTest}.
  *
  * <p>The protocol must be deterministic, and must not change its inputs. The caller checks those
- * afterwards, since both runs would read an input that is already corrupt.
+ * afterwards, since both runs would read an input that is already corrupt. At each {@link Party#verifyOpening}, the replay catches up and the parties verify the run so far.
  */
 public final class LocalReplay {
   private LocalReplay() {}
@@ -23,8 +23,14 @@ public final class LocalReplay {
   public static <R> R runProtocol(
       Party party, Function<Party, R> protocol, ToLongFunction<R> digestResult) {
     var transcript = new Transcript<>(party, protocol, digestResult);
-    R result = transcript.recordRun(party);
-    party.getSyndrome().addLocalError(transcript.replayRun());
+    R result;
+    try (var replay = new PausableReplay(transcript)) {
+      Syndrome syndrome = party.getSyndrome();
+      result =
+          transcript.recordRun(
+              party, digest -> syndrome.addLocalError(digest ^ replay.advanceReplay()));
+      syndrome.addLocalError(replay.finishReplay());
+    }
     transcript.releaseBlocks();
     return result;
   }

@@ -1,5 +1,6 @@
 package org.ruvale.mpc.check;
 
+import java.util.function.LongConsumer;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.lang.foreign.MemorySegment;
@@ -58,24 +59,29 @@ public final class Transcript<R> {
    * comparison of each stream's bytes between its sender and its receiver.
    */
   public R recordRun(Party party) {
-    var link = new RecordingLink(party);
-    Party nested = createParty(link);
-    R result = protocol.apply(nested);
+    return recordRun(party, _ -> {});
+  }
+
+  /** {@code checkPrefix} gets the digest of the run so far, before each opening is verified. */
+  R recordRun(Party party, LongConsumer checkPrefix) {
+    var link = new RecordingLink(party, checkPrefix);
+    R result = protocol.apply(link.nested);
     party.flush();
-    digest = link.digestRun(result);
-    Syndrome syndrome = party.getSyndrome();
-    syndrome.addSyndrome(nested.getSyndrome());
-    syndrome.addCommonDigest(Peer.NEXT, link.getSent(Peer.NEXT).getValue());
-    syndrome.addCommonDigest(Peer.NEXT, link.getReceived(Peer.NEXT).getValue());
-    syndrome.addCommonDigest(Peer.PREVIOUS, link.getReceived(Peer.PREVIOUS).getValue());
-    syndrome.addCommonDigest(Peer.PREVIOUS, link.getSent(Peer.PREVIOUS).getValue());
+    digest = link.digestRun(digestResult.applyAsLong(result));
+    link.addChecks();
     return result;
   }
 
   /** Runs the protocol again, and returns zero if it has the recorded messages and result. */
   public long replayRun() {
+    return replayRun(_ -> {});
+  }
+
+  /** {@code checkPrefix} gets the same digests as that of {@link #recordRun}. */
+  long replayRun(LongConsumer checkPrefix) {
     var link = new ReplayingLink();
-    return digest ^ link.digestRun(protocol.apply(createParty(link)));
+    R result = protocol.apply(createParty(link, share -> checkPrefix.accept(link.digestRun(share))));
+    return link.digestRun(digestResult.applyAsLong(result)) ^ digest;
   }
 
   /** Recycles the memory. No replay may follow. */
@@ -84,8 +90,8 @@ public final class Transcript<R> {
     blocks.clear();
   }
 
-  private Party createParty(Link link) {
-    Party party = new Party(partyIndex, link, keys);
+  private Party createParty(Link link, LongConsumer openingCheck) {
+    Party party = new Party(partyIndex, link, keys, openingCheck);
     party.setReshareTarget(reshareTarget);
     return party;
   }
@@ -119,19 +125,38 @@ public final class Transcript<R> {
       return peer == Peer.NEXT ? sentToNext : sentToPrevious;
     }
 
-    long digestRun(R result) {
+    long digestRun(long valueDigest) {
       long messages = sentToNext.getValue() << Integer.SIZE | sentToPrevious.getValue();
-      return Syndrome.chainDigest(messages, digestResult.applyAsLong(result));
+      return Syndrome.chainDigest(messages, valueDigest);
     }
   }
 
   private final class RecordingLink extends DigestingLink {
+    final Party nested;
     private final Party party;
     private final CRC32C receivedFromNext = new CRC32C();
     private final CRC32C receivedFromPrevious = new CRC32C();
 
-    RecordingLink(Party party) {
+    RecordingLink(Party party, LongConsumer checkPrefix) {
       this.party = party;
+      nested =
+          createParty(
+              this,
+              shareDigest -> {
+                party.flush();
+                checkPrefix.accept(digestRun(shareDigest));
+                addChecks();
+                party.verify();
+              });
+    }
+
+    void addChecks() {
+      Syndrome syndrome = party.getSyndrome();
+      syndrome.addSyndrome(nested.getSyndrome());
+      syndrome.addCommonDigest(Peer.NEXT, getSent(Peer.NEXT).getValue());
+      syndrome.addCommonDigest(Peer.NEXT, getReceived(Peer.NEXT).getValue());
+      syndrome.addCommonDigest(Peer.PREVIOUS, getReceived(Peer.PREVIOUS).getValue());
+      syndrome.addCommonDigest(Peer.PREVIOUS, getSent(Peer.PREVIOUS).getValue());
     }
 
     @Override

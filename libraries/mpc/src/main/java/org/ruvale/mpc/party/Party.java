@@ -1,5 +1,6 @@
 package org.ruvale.mpc.party;
 
+import java.util.function.LongConsumer;
 import static com.google.common.base.Preconditions.checkElementIndex;
 
 import java.lang.foreign.MemorySegment;
@@ -22,6 +23,7 @@ public final class Party {
 
   private final int index;
   private final Link link;
+  private final LongConsumer openingCheck;
   private final Prg nextPrg;
   private final Prg previousPrg;
   private final byte[] buffer = new byte[BUFFER_WORDS * Long.BYTES];
@@ -39,6 +41,12 @@ public final class Party {
    * @param keys keys that no other {@code Party} has used; see {@link PairKeys#deriveKeys}
    */
   public Party(int index, Link link, PairKeys keys) {
+    this(index, link, keys, _ -> {});
+  }
+
+  /** Creates a party whose {@link #verifyOpening} calls {@code openingCheck}. */
+  public Party(int index, Link link, PairKeys keys, LongConsumer openingCheck) {
+    this.openingCheck = openingCheck;
     this.index = checkElementIndex(index, COUNT);
     this.link = link;
     this.nextPrg = keys.createPrg(Peer.NEXT);
@@ -80,6 +88,16 @@ public final class Party {
     } else if (!ZeroTest.isXorZero(this, syndrome.takeShares(index), receiveMessages)) {
       throw new CorruptShareException("the syndrome of the fault checks is not zero");
     }
+  }
+
+  /**
+   * In a protocol that is checked by a replay, verifies the run so far before it opens a value. All
+   * three parties call it, when each has received all that the others have sent.
+   *
+   * @param shareDigest of this party's share of that value
+   */
+  public void verifyOpening(long shareDigest) {
+    openingCheck.accept(shareDigest);
   }
 
   /** Runs {@link PairKeys#exchange} on this party's link. */

@@ -76,8 +76,9 @@ public final class KeySums {
     BlockShuffle shuffle = new BlockShuffle(party, length, blockSize);
     positions = shuffle.shuffleShares(POSITIONS, positions);
     long[] values = shuffle.shuffleShares(VALUES, joinColumns(columns));
+    short[] opened = pass.openShares(positions);
     if (!party.hasRole(MIDDLE)) {
-      computePrefixSums(values, pass.listByPosition(pass.openShares(positions)));
+      computePrefixSums(values, pass.listByPosition(opened));
     }
     return subtractSentinels(shuffle.unshuffleShares(VALUES, values));
   }

@@ -14,7 +14,7 @@ import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.sort.SortParty.Role;
 
 /**
- * One stable counting sort of each block by a two-bit digit, in four rounds. No element moves: each
+ * One stable counting sort of each block by a two-bit digit, in four rounds and two to verify its opening. No element moves: each
  * has a shared position, which the pass replaces.
  *
  * <p>The first and the last party open the shuffled positions, which are a uniform permutation to
@@ -42,11 +42,18 @@ record RadixPass(SortParty party, int blockSize) {
     BlockShuffle shuffle = new BlockShuffle(party, shares.length, blockSize);
     short[] shuffled = shuffle.shuffleShares(POSITIONS, shares);
     return shuffle.unshuffleShares(
-        POSITIONS, party.hasRole(MIDDLE) ? dealOneHots(shuffled) : rankElements(shuffled));
+        POSITIONS, party.hasRole(MIDDLE) ? dealOneHots(openShares(shuffled)) : rankElements(shuffled));
   }
 
-  /** Opens shuffled shares between the first and the last party, in place. */
+  /**
+   * Opens shuffled shares between the first and the last party, in place; the middle party calls it
+   * too. After a fault they could be no permutation, and so depend on the keys.
+   */
   short[] openShares(short[] shares) {
+    party.party().verifyOpening(Arrays.hashCode(shares));
+    if (party.hasRole(MIDDLE)) {
+      return shares;
+    }
     party.sendElements(party.getOtherOpener(), POSITIONS, shares);
     POSITIONS.addInto(shares, party.receiveElements(party.getOtherOpener(), POSITIONS, shares), 1);
     return shares;

@@ -1,5 +1,8 @@
 package org.ruvale.mpc.check;
 
+import org.ruvale.mpc.party.Party;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +35,32 @@ class LocalReplayTest {
   @ValueSource(ints = {0, 1})
   void aWrongMessageInEitherRunIsDetectedByAllParties(int faultyRun) {
     assertThat(listDetections(new InMemoryNetwork(), run -> run == faultyRun)).containsOnly(true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 1", "2, 0", "2, 1"})
+  void noPartyReachesAnOpeningAfterAFaultInEitherRun(int faultyStep, int faultyRun) {
+    List<Integer> openingCounts =
+        new InMemoryNetwork()
+            .runParties(party -> {
+              AtomicInteger runCount = new AtomicInteger();
+              AtomicInteger openingCount = new AtomicInteger();
+              Function<Party, long[]> protocol =
+                  nested -> {
+                    int run = runCount.getAndIncrement();
+                    for (int step = 0; step < 4; step++) {
+                      boolean isFaulty = party.getIndex() == 1 && run == faultyRun && step == faultyStep;
+                      nested.verifyOpening(isFaulty ? 1 : 0);
+                      openingCount.addAndGet(run == 0 ? 1 : 0);
+                    }
+                    return new long[1];
+                  };
+              assertThatThrownBy(() -> LocalReplay.computeSums(party, protocol))
+                  .isInstanceOf(CorruptShareException.class);
+              return openingCount.get();
+            });
+
+    assertThat(openingCounts).containsOnly(faultyStep);
   }
 
   @ExpectedToFail(
