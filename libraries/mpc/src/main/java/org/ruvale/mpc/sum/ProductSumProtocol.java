@@ -27,10 +27,8 @@ import org.ruvale.mpc.party.Prg;
 final class ProductSumProtocol {
   private static final int SEED_BYTES = 16;
 
-  /**
-   * The helper is at most two windows ahead: enough for a round trip, and still in the CPU cache.
-   */
-  private static final int WINDOW_BYTES = 256 << 10;
+  /** The helper is at most two windows ahead, which fills a link of 1 Gbit/s and 16 ms. */
+  private static final int WINDOW_BYTES = 1 << 20;
 
   /** A column that is not constant, with this party's share of its current tile. */
   private record Column(
