@@ -1,5 +1,7 @@
 package org.ruvale.circuit.tally;
 
+import java.util.function.ToIntFunction;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,6 +35,9 @@ final class SumBuilder {
   /** Wider limbs need fewer columns, but a wider ring for each group's column. */
   private static final int GROUPED_LIMB_WIDTH = 8;
 
+  /** With more partial products, a sort multiplies its factors modulo 2^64 for fewer bits. */
+  private static final int MAX_BOOLEAN_PRODUCT_BITS = 36;
+
   private static final BitVector ONE = BitVector.of(Bit.ONE);
 
   /** Adds {@code coefficient} times one of the protocol's sums to a total. */
@@ -61,6 +66,7 @@ final class SumBuilder {
   private final Bit isCounted;
   private final int totalCount;
   private final Map<Product, BitVector> products = new HashMap<>();
+  private final Map<BitVector, Product> factorsByProduct = new HashMap<>();
   private final Map<Product, BitVector> maskedValues = new HashMap<>();
 
   private SumBuilder(Tabulation tabulation, UnitFields fields, List<Bit> planes) {
@@ -178,14 +184,32 @@ final class SumBuilder {
       return Optional.empty();
     }
     Map<BitVector, Integer> values = new LinkedHashMap<>();
+    Map<BitVector, Pair> ringProducts = new LinkedHashMap<>();
+    ToIntFunction<BitVector> addValue =
+        value ->
+            values.computeIfAbsent(
+                value.equals(ONE) ? BitVector.of(isCounted) : value, _ -> values.size());
+    for (Addend addend : Iterables.concat(addendsByTotal.values())) {
+      Product factors = factorsByProduct.get(addend.value());
+      if (factors != null
+          && factors.left().getWidth() * factors.right().getWidth() > MAX_BOOLEAN_PRODUCT_BITS) {
+        ringProducts.put(
+            addend.value(),
+            new Pair(addValue.applyAsInt(factors.left()), addValue.applyAsInt(factors.right())));
+      } else {
+        var _ = addValue.applyAsInt(addend.value());
+      }
+    }
+    List<BitVector> productValues = List.copyOf(ringProducts.keySet());
     List<Contribution> terms = new ArrayList<>();
     addendsByTotal.forEach((total, addends) -> {
       for (Addend addend : addends) {
-        BitVector value = addend.value().equals(ONE) ? BitVector.of(isCounted) : addend.value();
-        int firstSum = groupCount * values.computeIfAbsent(value, _ -> values.size());
+        int productIndex = productValues.indexOf(addend.value());
+        int column =
+            productIndex < 0 ? addValue.applyAsInt(addend.value()) : values.size() + productIndex;
         for (int group = 0; group < groupCount; group++) {
           terms.add(
-              new Contribution(group * totalCount + total, firstSum + group, addend.weight()));
+              new Contribution(group * totalCount + total, groupCount * column + group, addend.weight()));
         }
       }
     });
@@ -198,7 +222,7 @@ final class SumBuilder {
     return Optional.of(
         new Sums(
             inputs,
-            new SortedSums(key.getWidth(), groupCount, listWidths(values.keySet())),
+            new SortedSums(key.getWidth(), groupCount, listWidths(values.keySet()), List.copyOf(ringProducts.values())),
             terms));
   }
 
@@ -251,7 +275,10 @@ final class SumBuilder {
     }
     int carryBit = Math.min(left.getWidth(), right.getWidth()) > 1 ? 1 : 0;
     int width = Math.min(Long.SIZE, left.getWidth() + right.getWidth() - 1 + carryBit);
-    return products.computeIfAbsent(new Product(left, right), _ -> left.multiply(right, width));
+    var factors = new Product(left, right);
+    BitVector product = products.computeIfAbsent(factors, _ -> left.multiply(right, width));
+    factorsByProduct.put(product, factors);
+    return product;
   }
 
   /** Returns the same wires for the same arguments, so that equal columns are converted once. */

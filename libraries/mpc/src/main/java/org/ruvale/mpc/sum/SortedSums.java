@@ -1,5 +1,6 @@
 package org.ruvale.mpc.sum;
 
+import static java.util.stream.Collectors.toCollection;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
@@ -20,8 +21,9 @@ import org.ruvale.mpc.sort.KeySums;
  * the number of keys, where that of {@link ProductSums} grows with the square root.
  *
  * @param keyWidth the number of the key's planes, which precede those of the columns
+ * @param products pairs of columns; the sums of their products follow those of the columns
  */
-public record SortedSums(int keyWidth, int keyCount, List<Integer> columnWidths)
+public record SortedSums(int keyWidth, int keyCount, List<Integer> columnWidths, List<ProductSums.Pair> products)
     implements LaneSums {
   private static final int LIMB_WIDTH = ProductSums.MAX_COLUMN_WIDTH;
   static final long SORT_MEMORY_BITS = 512;
@@ -38,25 +40,25 @@ public record SortedSums(int keyWidth, int keyCount, List<Integer> columnWidths)
         columnWidths.stream()
             .mapToLong(width -> 4L * width + (long) Long.SIZE * Math.ceilDiv(width, LIMB_WIDTH))
             .sum();
-    return conversionBits / Party.COUNT
-        + KeySums.estimateSentBits(keyWidth, keyCount, columnWidths.size());
+    return (conversionBits + RingProducts.countSentBits(products)) / Party.COUNT
+        + KeySums.estimateSentBits(keyWidth, keyCount, countColumns());
   }
 
   @Override
   public long estimateMemoryBitsPerLane() {
-    return SORT_MEMORY_BITS + MEMORY_BITS_PER_COLUMN * columnWidths.size();
+    return SORT_MEMORY_BITS + MEMORY_BITS_PER_COLUMN * countColumns();
   }
 
   @Override
   public int computeParameterHash() {
-    return Objects.hash(keyWidth, keyCount, columnWidths);
+    return Objects.hash(keyWidth, keyCount, columnWidths, products);
   }
 
   @Override
   public long[] evaluate(
       Party party, int dealer, List<SharedPlane> planes, int wordCount, PlanePool pool) {
     if (wordCount == 0) {
-      return new long[columnWidths.size() * keyCount];
+      return new long[countColumns() * keyCount];
     }
     List<List<SharedPlane>> limbs = new ArrayList<>();
     int firstPlane = keyWidth;
@@ -69,10 +71,16 @@ public record SortedSums(int keyWidth, int keyCount, List<Integer> columnWidths)
     List<long[]> columns =
         columnWidths.stream()
             .map(width -> convertColumn(party, dealer, nextLimb, width, wordCount))
-            .toList();
+            .collect(toCollection(ArrayList::new));
     splitLimbs.forEach(limb -> limb.release(pool));
+    columns.addAll(
+        new RingProducts(party, dealer, wordCount * Long.SIZE).multiplyColumns(columns, products));
     return new KeySums(party, Peer.NEXT.getIndex(dealer), wordCount * Long.SIZE, keyCount)
         .sumColumns(planes.subList(0, keyWidth), columns);
+  }
+
+  private int countColumns() {
+    return columnWidths.size() + products.size();
   }
 
   /** Returns additive shares modulo 2^64 of the next limbs' number. The dealer's are zeros. */
@@ -103,7 +111,7 @@ public record SortedSums(int keyWidth, int keyCount, List<Integer> columnWidths)
     return shares;
   }
 
-  private static void addMultiple(long[] target, long[] source, long factor) {
+  static void addMultiple(long[] target, long[] source, long factor) {
     for (int lane = 0; lane < target.length; lane++) {
       target[lane] += factor * source[lane];
     }
