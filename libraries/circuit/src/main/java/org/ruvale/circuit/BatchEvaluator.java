@@ -287,7 +287,11 @@ final class BatchEvaluator {
           records.getMemoryBitsPerPerson(chunk.getShape(), requireNonNull(goalsByChunk.get(chunk)));
       if (includesTally) {
         BitSet usedPlanes = records.getUsedPlanes(chunk.getShape());
-        long tallyBits = countUnits(chunk) * Math.min(tally.estimateMemoryBitsPerUnit(usedPlanes), UNIT_MEMORY_FACTOR * 2L * usedPlanes.cardinality());
+        long tallyBits =
+            countUnits(chunk)
+                * Math.min(
+                    tally.estimateMemoryBitsPerUnit(usedPlanes),
+                    UNIT_MEMORY_FACTOR * 2L * usedPlanes.cardinality());
         passes.addChunk(chunk, recordBits, tallyBits, true);
       } else {
         passes.addChunk(chunk, recordBits, 0, false);

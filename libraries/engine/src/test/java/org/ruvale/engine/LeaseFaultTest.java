@@ -200,7 +200,10 @@ class LeaseFaultTest {
       assertThat(younger.listProgressShares()).isEmpty();
       List<Double> shares = older.listProgressShares();
       assertThat(shares).doesNotHaveDuplicates().allMatch(x -> x >= 0 && x < 1 && 16 * x % 1 == 0);
-      assertThat(shares).as("an extrapolation needs two").filteredOn(x -> x > 0).hasSizeGreaterThan(1);
+      assertThat(shares)
+          .as("an extrapolation needs two")
+          .filteredOn(x -> x > 0)
+          .hasSizeGreaterThan(1);
     }
   }
 

@@ -31,7 +31,8 @@ public final class QuerySchedule {
   private static final double MAX_HEDGE_DURATION_RATIO = 2;
 
   /**
-   * A triple is slow if a lease's progress leaves this many times the median lease's duration, or if its selection has taken as long.
+   * A triple is slow if a lease's progress leaves this many times the median lease's duration, or
+   * if its selection has taken as long.
    */
   private static final double SLOW_DURATION_RATIO = 2;
 
@@ -156,7 +157,8 @@ public final class QuerySchedule {
   }
 
   /**
-   * {@code share} is the part of its evaluation that {@code lease} has done, at its full speed. It is 0 during the selection.
+   * {@code share} is the part of its evaluation that {@code lease} has done, at its full speed. It
+   * is 0 during the selection.
    */
   public void recordProgress(Lease lease, double share, double nowSeconds) {
     nodes.get(lease.index()).progress.addReport(share, nowSeconds);
@@ -264,7 +266,12 @@ public final class QuerySchedule {
     SlowTriples slowTriples = loads.getSlowTriples();
     // The debit would revoke an earlier hedge of a lease that has fetched.
     if (hedge.isEmpty() && isDebited && slowTriples.containsTriple(triple)) {
-      hedge = chooseHedge.get().filter(x -> x.division().tasksByTriple().keySet().stream().noneMatch(slowTriples::containsTriple));
+      hedge =
+          chooseHedge
+              .get()
+              .filter(x ->
+                  x.division().tasksByTriple().keySet().stream()
+                      .noneMatch(slowTriples::containsTriple));
     }
     hedge.ifPresent(choice -> addLeases(choice, node.children, true, nowSeconds));
   }
@@ -283,7 +290,8 @@ public final class QuerySchedule {
     double taskRatio = (double) node.lease.tasks().cardinality() / median.taskCount();
     double expectedSeconds = median.durationSeconds() * Math.max(1, taskRatio);
     double stageSeconds = computeStageSeconds(node, nowSeconds);
-    double selectionSeconds = Math.min(stageSeconds, node.progress.computeSelectionSeconds(nowSeconds));
+    double selectionSeconds =
+        Math.min(stageSeconds, node.progress.computeSelectionSeconds(nowSeconds));
     double slowSeconds =
         node.progress.extrapolateSeconds(median.endShare()).orElse(selectionSeconds);
     if (slowSeconds > MIN_LATE_SECONDS + SLOW_DURATION_RATIO * expectedSeconds) {
@@ -293,7 +301,8 @@ public final class QuerySchedule {
         Math.min(
             node.progress.estimateRemainingSeconds(median.endShare(), nowSeconds),
             stageSeconds - expectedSeconds);
-    return remainingSeconds > Math.max(MIN_LATE_SECONDS, (LATE_DURATION_RATIO - 1) * expectedSeconds)
+    return remainingSeconds
+            > Math.max(MIN_LATE_SECONDS, (LATE_DURATION_RATIO - 1) * expectedSeconds)
         ? chooseHedge.get().filter(x -> estimateHedgeSeconds(x, expectedSeconds) < remainingSeconds)
         : Optional.empty();
   }

@@ -7,7 +7,8 @@ import java.util.Map;
 /**
  * The triples that have been far slower than others on the same query. Its rate would keep such a
  * triple saturated, and every query would wait for it. So it gets only <i>probes</i>: single leases
- * that are hedged from the start, until some in a row have finished before their hedges. Thread-safe.
+ * that are hedged from the start, until some in a row have finished before their hedges.
+ * Thread-safe.
  */
 final class SlowTriples {
   /** The time between probes doubles up to the maximum, since each repeats some work. */

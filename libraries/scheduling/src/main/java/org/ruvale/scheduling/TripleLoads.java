@@ -49,7 +49,10 @@ public final class TripleLoads {
   /** Returns those of {@code usable} that are fast enough to supply the leases' rows, or all. */
   public List<String> selectRowOwners(List<String> usable) {
     List<String> fastTriples =
-        usable.stream().filter(x -> getRelativeRate(x) >= MIN_OWNER_RELATIVE_RATE).filter(x -> !slowTriples.containsTriple(x)).toList();
+        usable.stream()
+            .filter(x -> getRelativeRate(x) >= MIN_OWNER_RELATIVE_RATE)
+            .filter(x -> !slowTriples.containsTriple(x))
+            .toList();
     return fastTriples.isEmpty() ? usable : fastTriples;
   }
 

@@ -162,7 +162,10 @@ final class ClusterSimulation extends Ticker {
     query.project = project;
     query.submittedAt = now;
     query.price = 1 + costs.nextExponential() * (MEAN_PRICE - 1);
-    query.work = query.price / MEAN_PRICE * Math.exp(costs.nextGaussian(-costSigma * costSigma / 2, costSigma));
+    query.work =
+        query.price
+            / MEAN_PRICE
+            * Math.exp(costs.nextGaussian(-costSigma * costSigma / 2, costSigma));
     queries.add(query);
     try {
       query.entry = queue.reserveEntry(project, query.price, queryTimeout);
@@ -243,7 +246,9 @@ final class ClusterSimulation extends Ticker {
           && run.totalWork > 0
           && !query.entry.isBackground()) {
         query.schedule.recordProgress(
-            run.lease, Math.floor(16 * Math.max(0, 1 - run.remainingWork / evaluationWork)) / 16, now);
+            run.lease,
+            Math.floor(16 * Math.max(0, 1 - run.remainingWork / evaluationWork)) / 16,
+            now);
       }
       run.triple.availableWork -= work;
       run.remainingWork -= work;

@@ -84,7 +84,10 @@ class FailoverSimulationTest {
       cluster.runLoad(100, 1);
       cluster.runLoad(30, 0);
       totalSeconds +=
-          cluster.listQueries(_ -> true).stream().mapToDouble(x -> x.waitSeconds).max().orElseThrow();
+          cluster.listQueries(_ -> true).stream()
+              .mapToDouble(x -> x.waitSeconds)
+              .max()
+              .orElseThrow();
     }
     return totalSeconds / 10;
   }

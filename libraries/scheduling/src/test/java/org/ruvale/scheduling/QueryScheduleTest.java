@@ -173,7 +173,9 @@ class QueryScheduleTest {
   /** Returns a query whose leases have fetched, after its debit. */
   private QuerySchedule startQuery(double nowSeconds) {
     var query = new QuerySchedule(loads, 100, Policy.EARLIEST_FINISH);
-    query.grantLeases(this::listGroups, nowSeconds).forEach(x -> query.recordFetched(x, nowSeconds));
+    query
+        .grantLeases(this::listGroups, nowSeconds)
+        .forEach(x -> query.recordFetched(x, nowSeconds));
     query.recordDebit(nowSeconds);
     return query;
   }

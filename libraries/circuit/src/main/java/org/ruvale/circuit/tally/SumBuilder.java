@@ -1,6 +1,5 @@
 package org.ruvale.circuit.tally;
 
-import java.util.function.ToIntFunction;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.ruvale.circuit.tally.CellCode.Digit;
 import org.ruvale.circuit.tally.CellCode.Split;
@@ -209,7 +209,8 @@ final class SumBuilder {
             productIndex < 0 ? addValue.applyAsInt(addend.value()) : values.size() + productIndex;
         for (int group = 0; group < groupCount; group++) {
           terms.add(
-              new Contribution(group * totalCount + total, groupCount * column + group, addend.weight()));
+              new Contribution(
+                  group * totalCount + total, groupCount * column + group, addend.weight()));
         }
       }
     });
@@ -222,7 +223,11 @@ final class SumBuilder {
     return Optional.of(
         new Sums(
             inputs,
-            new SortedSums(key.getWidth(), groupCount, listWidths(values.keySet()), List.copyOf(ringProducts.values())),
+            new SortedSums(
+                key.getWidth(),
+                groupCount,
+                listWidths(values.keySet()),
+                List.copyOf(ringProducts.values())),
             terms));
   }
 

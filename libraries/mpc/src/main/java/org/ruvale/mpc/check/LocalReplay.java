@@ -14,7 +14,8 @@ import org.ruvale.mpc.party.Syndrome;
  * protocol; one that repeats on equal inputs is left to {@code SelfTest}.
  *
  * <p>The protocol must be deterministic, and must not change its inputs. The caller checks those
- * afterwards, since both runs would read an input that is already corrupt. At each {@link Party#verifyOpening}, the replay catches up and the parties verify the run so far.
+ * afterwards, since both runs would read an input that is already corrupt. At each {@link
+ * Party#verifyOpening}, the replay catches up and the parties verify the run so far.
  */
 public final class LocalReplay {
   private LocalReplay() {}

@@ -1,12 +1,12 @@
 package org.ruvale.mpc.check;
 
-import java.util.function.LongConsumer;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import java.util.zip.CRC32C;
 import org.ruvale.mpc.circuit.SharedArrayPool;
@@ -80,7 +80,8 @@ public final class Transcript<R> {
   /** {@code checkPrefix} gets the same digests as that of {@link #recordRun}. */
   long replayRun(LongConsumer checkPrefix) {
     var link = new ReplayingLink();
-    R result = protocol.apply(createParty(link, share -> checkPrefix.accept(link.digestRun(share))));
+    R result =
+        protocol.apply(createParty(link, share -> checkPrefix.accept(link.digestRun(share))));
     return link.digestRun(digestResult.applyAsLong(result)) ^ digest;
   }
 

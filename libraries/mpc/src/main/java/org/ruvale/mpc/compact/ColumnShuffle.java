@@ -64,7 +64,9 @@ final class ColumnShuffle {
 
   private int[] computeOrder() {
     return role == ShuffleRole.MIDDLE
-        ? selectIndexes(getShuffle(party.getReshareTarget()).order(), getShuffle(party.getReshareSource()).order())
+        ? selectIndexes(
+            getShuffle(party.getReshareTarget()).order(),
+            getShuffle(party.getReshareSource()).order())
         : getShuffle(role.getOtherOpener(party).getOpposite()).order();
   }
 
@@ -88,7 +90,8 @@ final class ColumnShuffle {
       rows.get(row).readWords(source.words(), row * wordCount, wordCount);
     }
     int length = rows.size() * wordCount;
-    Peer otherSender = role == ShuffleRole.FIRST ? party.getReshareSource() : party.getReshareTarget();
+    Peer otherSender =
+        role == ShuffleRole.FIRST ? party.getReshareSource() : party.getReshareTarget();
     getShuffle(otherSender).masks().maskWords(source.words(), length);
     source.clearRows(rows.size());
     source.transpose();

@@ -93,8 +93,10 @@ final class ShuffleSource {
 
   /** The first party's two shares and the one that it lacks are a 2-of-2 sharing. */
   private List<BitRow> listRows(SharedPlane plane, int rowCount, int wordCount) {
-    long[] addend = role == ShuffleRole.FIRST ? plane.getCommonShare(party.getReshareTarget()) : null;
-    return BitRow.listRows(plane.getCommonShare(party.getReshareSource()), addend, rowCount, wordCount);
+    long[] addend =
+        role == ShuffleRole.FIRST ? plane.getCommonShare(party.getReshareTarget()) : null;
+    return BitRow.listRows(
+        plane.getCommonShare(party.getReshareSource()), addend, rowCount, wordCount);
   }
 
   private long[] digestRows() {
@@ -120,9 +122,13 @@ final class ShuffleSource {
   private long[] digestUnreadCopies(SharedPlane plane, int rowCount, int wordCount) {
     long[] digests = new long[rowCount];
     for (int row = 0; row < rowCount && role != ShuffleRole.FIRST; row++) {
-      digests[row] = RowDigests.digestRow(plane.getCommonShare(party.getReshareTarget()), row * wordCount, wordCount);
+      digests[row] =
+          RowDigests.digestRow(
+              plane.getCommonShare(party.getReshareTarget()), row * wordCount, wordCount);
       if (role == ShuffleRole.LAST) {
-        digests[row] ^= RowDigests.digestRow(plane.getCommonShare(party.getReshareSource()), row * wordCount, wordCount);
+        digests[row] ^=
+            RowDigests.digestRow(
+                plane.getCommonShare(party.getReshareSource()), row * wordCount, wordCount);
       }
     }
     return digests;

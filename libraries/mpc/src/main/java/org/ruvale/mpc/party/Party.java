@@ -1,10 +1,10 @@
 package org.ruvale.mpc.party;
 
-import java.util.function.LongConsumer;
 import static com.google.common.base.Preconditions.checkElementIndex;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /**
  * One thread's end of a three-party computation: a link, and the two random streams that it has in

@@ -107,7 +107,8 @@ public enum SelfTest {
   SORTED_SUMS {
     @Override
     long runProtocol(Party party, PlanePool pool) {
-      return sumLanes(party, new SortedSums(3, 7, List.of(2), List.of(new ProductSums.Pair(0, 0))), 5, 2, pool);
+      return sumLanes(
+          party, new SortedSums(3, 7, List.of(2), List.of(new ProductSums.Pair(0, 0))), 5, 2, pool);
     }
   },
 

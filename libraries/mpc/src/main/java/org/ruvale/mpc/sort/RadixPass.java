@@ -14,8 +14,8 @@ import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.sort.SortParty.Role;
 
 /**
- * One stable counting sort of each block by a two-bit digit, in four rounds and two to verify its opening. No element moves: each
- * has a shared position, which the pass replaces.
+ * One stable counting sort of each block by a two-bit digit, in four rounds and two to verify its
+ * opening. No element moves: each has a shared position, which the pass replaces.
  *
  * <p>The first and the last party open the shuffled positions, which are a uniform permutation to
  * each of them, and the digits XOR a random r. The middle party knows r and shares its one-hot
@@ -42,7 +42,8 @@ record RadixPass(SortParty party, int blockSize) {
     BlockShuffle shuffle = new BlockShuffle(party, shares.length, blockSize);
     short[] shuffled = shuffle.shuffleShares(POSITIONS, shares);
     return shuffle.unshuffleShares(
-        POSITIONS, party.hasRole(MIDDLE) ? dealOneHots(openShares(shuffled)) : rankElements(shuffled));
+        POSITIONS,
+        party.hasRole(MIDDLE) ? dealOneHots(openShares(shuffled)) : rankElements(shuffled));
   }
 
   /**

@@ -1,11 +1,12 @@
 package org.ruvale.mpc.sum;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.sum.ProductSums.Pair;
@@ -44,7 +45,8 @@ record RingProducts(Party party, int dealer, int laneCount) {
     for (Pair pair : pairs) {
       Factor left = requireNonNull(factors.get(pair.left()));
       Factor right = requireNonNull(factors.get(pair.right()));
-      products.add(party.getIndex() == dealer ? dealProduct(left, right) : takeProduct(left, right));
+      products.add(
+          party.getIndex() == dealer ? dealProduct(left, right) : takeProduct(left, right));
     }
     party.flush();
     return products;

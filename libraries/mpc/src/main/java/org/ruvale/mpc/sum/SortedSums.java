@@ -1,7 +1,7 @@
 package org.ruvale.mpc.sum;
 
-import static java.util.stream.Collectors.toCollection;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -23,7 +23,8 @@ import org.ruvale.mpc.sort.KeySums;
  * @param keyWidth the number of the key's planes, which precede those of the columns
  * @param products pairs of columns; the sums of their products follow those of the columns
  */
-public record SortedSums(int keyWidth, int keyCount, List<Integer> columnWidths, List<ProductSums.Pair> products)
+public record SortedSums(
+    int keyWidth, int keyCount, List<Integer> columnWidths, List<ProductSums.Pair> products)
     implements LaneSums {
   private static final int LIMB_WIDTH = ProductSums.MAX_COLUMN_WIDTH;
   static final long SORT_MEMORY_BITS = 512;

@@ -1,22 +1,22 @@
 package org.ruvale.mpc.check;
 
-import org.ruvale.mpc.party.Party;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.InMemoryNetwork;
+import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 
 class LocalReplayTest {
@@ -49,7 +49,8 @@ class LocalReplayTest {
                   nested -> {
                     int run = runCount.getAndIncrement();
                     for (int step = 0; step < 4; step++) {
-                      boolean isFaulty = party.getIndex() == 1 && run == faultyRun && step == faultyStep;
+                      boolean isFaulty =
+                          party.getIndex() == 1 && run == faultyRun && step == faultyStep;
                       nested.verifyOpening(isFaulty ? 1 : 0);
                       openingCount.addAndGet(run == 0 ? 1 : 0);
                     }

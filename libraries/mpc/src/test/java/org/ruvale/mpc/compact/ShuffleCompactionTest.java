@@ -1,7 +1,5 @@
 package org.ruvale.mpc.compact;
 
-import org.ruvale.mpc.party.Party;
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,11 +7,13 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.InMemoryNetwork;
+import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.SharedPlane;
 
@@ -97,7 +97,8 @@ class ShuffleCompactionTest {
     });
   }
 
-  private static List<PlaneTable> compactTable(Party party, Peer target, PlaneTable table, int capacity) {
+  private static List<PlaneTable> compactTable(
+      Party party, Peer target, PlaneTable table, int capacity) {
     party.setReshareTarget(target);
     var input = new ShuffleCompaction.Input(table, new Padding(6, 0, 0, 0), capacity, MIDDLE_PARTY);
     try (PlanePool pool = PlanePool.acquire()) {
@@ -106,7 +107,8 @@ class ShuffleCompactionTest {
   }
 
   private static int countBytesToFirstParty(InMemoryNetwork network, Peer target) {
-    return countSentBytes(network, target.getOpposite().getIndex(MIDDLE_PARTY), target.getOpposite());
+    return countSentBytes(
+        network, target.getOpposite().getIndex(MIDDLE_PARTY), target.getOpposite());
   }
 
   private static int countSentBytes(InMemoryNetwork network, int party, Peer peer) {

@@ -1,33 +1,34 @@
 package org.ruvale.mpc.sum;
 
-import org.ruvale.mpc.party.Peer;
-import org.ruvale.mpc.party.PairKeys;
-import org.ruvale.mpc.party.Link;
-import org.ruvale.mpc.party.CorruptShareException;
-import org.ruvale.mpc.check.LocalReplay;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.Function;
-import java.lang.foreign.MemorySegment;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import org.ruvale.mpc.sum.ProductSums.Pair;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.mpc.Shares;
+import org.ruvale.mpc.check.LocalReplay;
 import org.ruvale.mpc.circuit.PlanePool;
+import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.InMemoryNetwork;
+import org.ruvale.mpc.party.Link;
+import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
+import org.ruvale.mpc.party.Peer;
+import org.ruvale.mpc.sum.ProductSums.Pair;
 
 class SortedSumsTest {
   private static final List<Integer> WIDTHS = List.of(1, 2, 11, 12, 23, 40, 64);
-  private static final List<Pair> PRODUCTS = List.of(new Pair(4, 4), new Pair(6, 1), new Pair(4, 6));
+  private static final List<Pair> PRODUCTS =
+      List.of(new Pair(4, 4), new Pair(6, 1), new Pair(4, 6));
 
   @ParameterizedTest
   @CsvSource({
@@ -91,7 +92,8 @@ class SortedSumsTest {
           return LocalReplay.computeSums(
               new Party(index, link, PairKeys.exchangeFresh(link)),
               party ->
-                  sums.evaluate(party, 0, Shares.sharePlanes(planes, index, 1), 1, PlanePool.acquire()));
+                  sums.evaluate(
+                      party, 0, Shares.sharePlanes(planes, index, 1), 1, PlanePool.acquire()));
         };
 
     assertThatThrownBy(() -> network.runParties(runSort))

@@ -154,7 +154,10 @@ public final class RowService extends AggregatorRowServiceGrpc.AggregatorRowServ
             .map(site -> NetworkState.getWatermark(query.epoch(), site))
             .toList();
     List<Column> columns =
-        request.getGroupsList().stream().flatMap(x -> listColumns(query, x).stream()).toList();
+        request.getGroupsList().stream()
+            .flatMap(x -> listColumns(query, x).stream())
+            .distinct()
+            .toList();
     SessionFetches fetches = attempt.fetches().join();
     var _ = fetches.fetchColumns(sites, columns);
     AggregatorUnknownRows unknown = retainSliceRows(request, attempt.sliceRows());
