@@ -74,6 +74,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [A query's rounds](decisions/query-rounds.md)
 - [Cheaper record circuits](decisions/record-circuits.md)
 - [Episodes and references to the index record](decisions/episodes.md)
+- [Periods, dependent variables and ages on a date](decisions/periods.md)
 - [Sums in many groups](decisions/grouped-sums.md)
 - [Histograms on shares](decisions/histograms.md)
 - [Limits of the circuits](decisions/limits-of-circuits.md)

@@ -34,6 +34,9 @@
       <resource>
         <directory>../../examples</directory>
         <targetPath>org/ruvale/examples</targetPath>
+        <excludes>
+          <exclude>papers/**</exclude>
+        </excludes>
       </resource>
     </resources>
   </build>

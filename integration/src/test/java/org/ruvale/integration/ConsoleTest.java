@@ -163,6 +163,29 @@ class ConsoleTest {
   }
 
   @Test
+  void plotsPeriodsAsOneLineForEachGroup() throws Exception {
+    String query =
+        """
+        periods: {every: quarter, from: 2024-01-01, count: 4}
+        variables: {male: {aggregate: exists, where: sex = 'male'}, seen: {aggregate: exists, window: period}}
+        group_by: {male: male}
+        measure: {type: rate, event: seen}
+        epsilon: 1\
+        """;
+    browser.enterQuery(query);
+    runQuery();
+
+    JsonNode chart = readChart(PHONE_WIDTH, "periods");
+    JsonNode cell = client.runQuery(query).parseBody().at("/cells/3");
+    assertThat(chart.at("/x/ticks/0/label").asString()).isEqualTo("2024-01-01");
+    assertThat(chart.path("legend").toString()).contains("male: false", "male: true");
+    assertThat(chart.at("/datasets/3/data/1").asDouble())
+        .isCloseTo(100 * cell.get("rate").asDouble(), within(1e-9));
+    assertThat(chart.at("/datasets/5/data/1").asDouble())
+        .isCloseTo(100 * cell.at("/confidence_interval/1").asDouble(), within(1e-9));
+  }
+
+  @Test
   void plotsSurvivalWithBandsSuppressionAndWarnings() throws Exception {
     String query =
         """
@@ -480,7 +503,11 @@ class ConsoleTest {
   void loadsEveryTemplate() throws Exception {
     List<Path> files;
     try (Stream<Path> paths = Files.walk(Path.of("../examples"))) {
-      files = paths.filter(path -> path.toString().endsWith(".yaml")).toList();
+      files =
+          paths
+              .filter(path ->
+                  path.toString().endsWith(".yaml") && !path.startsWith("../examples/papers"))
+              .toList();
     }
     assertThat(browser.listTexts("#template option")).hasSize(files.size() + 2);
     for (Path file : files) {

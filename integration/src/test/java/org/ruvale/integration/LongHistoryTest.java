@@ -24,6 +24,19 @@ class LongHistoryTest {
   private static final List<String> SITES = TestCluster.SITES.subList(0, 2);
   private static final List<String> RECORD_TYPES = List.of("inpatient", "emergency", "outpatient");
   private static final int RECORD_COUNT = 20_000;
+  private static final String PERIODS_QUERY =
+      """
+      periods: {every: month, from: 2023-01-01, count: 36}
+      variables:
+        age: {aggregate: last, value: age_on(period.start_date)}
+        first_stay: {aggregate: first, value: start_date, where: record_type = 'inpatient'}
+        span: {aggregate: min_span, count: 3, window: {anchor: first_stay, from: 0}}
+        visits: {aggregate: count, window: period}
+      cohort: age >= 18
+      group_by: {frequent: span < 365}
+      measure: {type: mean, value: visits, min: 0, max: 100}
+      epsilon: 1e15
+      """;
 
   @Test
   void answersConcurrentQueriesWithoutEndingAWorker() throws Exception {
@@ -49,7 +62,7 @@ class LongHistoryTest {
       long epoch = checked.ingestFile(SITES.getFirst(), writeHistory(checked.cluster.directory));
       // The oracle reads an epoch at its first query.
       checked.checkQuery(createEpisodeQuery(0), epoch);
-      List<String> queries = new ArrayList<>(List.of(createAllUnitsQuery()));
+      List<String> queries = new ArrayList<>(List.of(createAllUnitsQuery(), PERIODS_QUERY));
       IntStream.rangeClosed(1, 4)
           .mapToObj(LongHistoryTest::createEpisodeQuery)
           .forEach(queries::add);

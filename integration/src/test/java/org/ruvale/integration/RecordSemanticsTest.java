@@ -7,6 +7,7 @@ import static org.ruvale.integration.CheckedCluster.EXACT_EPSILON;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.client.GatewayClient;
@@ -37,7 +39,7 @@ class RecordSemanticsTest {
   private static final String STANDBY_SITE = "hospital-02";
   private static final String SAME_DAY_SITE = "hospital-03";
   private static final String HEADER =
-      "record_id,diagnoses,procedures,medications,read_codes,lab_codes,start_date,end_date\n";
+      "record_id,diagnoses,procedures,medications,read_codes,lab_codes,start_date,end_date,birth_date,birth_year\n";
 
   private static CheckedCluster checked;
   private static long epoch;
@@ -167,6 +169,36 @@ class RecordSemanticsTest {
         expectedCount);
   }
 
+  /** The persons are born in March 1990, in 1990 and in 1925; the last two have only a year. */
+  @ParameterizedTest
+  @CsvSource({
+    "2025-03-31, 34, 20",
+    "2025-04-01, 35, 50",
+    "2025-01-01, 35, 30",
+    "2005-01-01, 80, 45",
+    "2025-01-01, 90, 45"
+  })
+  void ageOnADateCountsABirthdayFromTheNextFirstOfAMonth(String date, int age, long expectedCount)
+      throws Exception {
+    String query =
+        createCountQuery("age_on('%s') = %d".formatted(date, age))
+            + "sites: [%s]".formatted(LIVE_SITE);
+
+    assertThat(checked.checkQuery(query, epoch).at("/cells/0/count").asLong())
+        .isEqualTo(expectedCount);
+  }
+
+  @Test
+  void standbySharesHaveNoBirthMonth() {
+    String query =
+        createCountQuery("age_on('2025-01-01') = 35") + "sites: [%s]".formatted(STANDBY_SITE);
+
+    assertThatThrownBy(() ->
+            checked.checkQuery(
+                query, QueryOptions.DEFAULT.withEpoch(epoch).withTimeout(Duration.ofSeconds(3))))
+        .hasMessageContainingAll("site_unavailable", STANDBY_SITE);
+  }
+
   @ParameterizedTest
   @CsvSource({"first", "last"})
   void correctionDoesNotChangeWhichRecordOfADayIsTheIndex(String selection) throws Exception {
@@ -223,7 +255,9 @@ class RecordSemanticsTest {
     var text = new StringBuilder(HEADER);
     countsByRow.forEach((row, count) -> {
       for (int index = 0; index < count; index++) {
-        text.append("r%d-%d,%s\n".formatted(count, index, row));
+        String birth =
+            count == 20 ? "1990-03-%02d,".formatted(2 + index) : count == 30 ? ",1990" : ",1925";
+        text.append("r%d-%d,%s,%s\n".formatted(count, index, row, birth));
       }
     });
     return Files.writeString(Files.createTempFile(checked.cluster.directory, "rows", ".csv"), text);

@@ -55,12 +55,12 @@ class ComposedVariablesTest {
               dose: {aggregate: first, value: start_date, where: age < 60, window: {anchor: %2$s, from: -20}}
               switch: {aggregate: min, value: start_date, where: age >= 60, window: {anchor: dose, from: 1}}
               bleeds: {aggregate: count, window: {anchor: switch, from: 0, to: 30}}
-              age: {aggregate: last, value: age_on(%2$s)}
+              years: {aggregate: last, value: age_on(%2$s)}
               age_at_dose: {aggregate: first, value: age_on(dose)}
               excess: {aggregate: sum, value: age - age_at_dose, where: bleeds > 0 OR end_date > dose}
               span: {aggregate: min_span, count: 3, window: {anchor: %2$s, to: 40}}
             cohort: dose IS NOT NULL
-            group_by: {age: {value: age, bins: [0, 18, 65]}}
+            group_by: {age: {value: years, bins: [0, 18, 65]}}
             measures:
               bleeds: {type: rate, event: bleeds > 1}
               excess: {type: mean, value: excess, min: -900, max: 900}

@@ -85,6 +85,44 @@ class PrivacyAuditTest {
         .isGreaterThan(1.5 * EPSILON);
   }
 
+  /** The periods have statistics of their own, so the losses of their independent noise add up. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 32})
+  void auditOfAllPeriodsPassesAtThePlannedNoiseAndFailsAtHalfOfIt(int periodCount) {
+    Plan plan =
+        compilePlan(
+            "measure: {type: count}\nperiods: {every: month, from: 2023-01-01, count: %d}"
+                .formatted(periodCount),
+            1);
+    long[] totals = findMostInfluentialPerson(plan, 1);
+    Statistic count = listStatistics(plan).getFirst();
+    // The audit takes one group, so each period's count becomes a statistic of that group.
+    List<Statistic> counts =
+        IntStream.range(0, periodCount)
+            .mapToObj(period -> new Statistic(List.of(new Release.Term(period, 1)), count.noise()))
+            .toList();
+    var table = new Tabulation.Histogram(List.of(new Tabulation.Factor(FALSE, periodCount)), false);
+    Plan audited =
+        TestPlans.createPlan(
+            null,
+            List.of(),
+            new Tabulation(FALSE, List.of(), List.of(table)),
+            List.of(new Release(counts, List.of())));
+    DoubleUnaryOperator estimateLoss =
+        factor -> {
+          if (!count.noise().isGaussian()) {
+            return estimateEpsilon(audited, totals, factor);
+          }
+          double rho = estimateRho(audited, totals, factor);
+          return rho + 6 * Math.sqrt(2 * rho);
+        };
+
+    assertThat(totals).hasSize(periodCount).containsOnly(1);
+    assertThat(count.noise().isGaussian()).isEqualTo(periodCount == 32);
+    assertThat(estimateLoss.applyAsDouble(1)).isBetween(0.75 * EPSILON, 1.25 * EPSILON);
+    assertThat(estimateLoss.applyAsDouble(0.5)).isGreaterThan(1.5 * EPSILON);
+  }
+
   /** Adds up, over the statistics, the person's squared change over twice the measured variance. */
   private static double estimateRho(Plan plan, long[] personTotals, double noiseFactor) {
     // The truncated share of several units has a tenth of epsilon, and keeps Laplace noise.

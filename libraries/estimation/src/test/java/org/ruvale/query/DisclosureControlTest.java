@@ -161,7 +161,7 @@ class DisclosureControlTest {
   }
 
   /** Returns the least epsilon over the Renyi orders (Balle et al. 2020, Theorem 21). */
-  private static double convertRho(double rho, double delta) {
+  static double convertRho(double rho, double delta) {
     if (rho == 0) {
       return 0;
     }
@@ -181,7 +181,7 @@ class DisclosureControlTest {
   }
 
   /** Cube noise costs twice the largest change of a tested sum, divided by its scale. */
-  private static double computeFlagLoss(Plan plan, long[] totals, int group) {
+  static double computeFlagLoss(Plan plan, long[] totals, int group) {
     double loss = 0;
     for (Release release : plan.releases()) {
       double scale = requireNonNullElse(release.secretNoiseScale(), Double.POSITIVE_INFINITY);
@@ -270,7 +270,7 @@ class DisclosureControlTest {
     }
   }
 
-  private static double sumThresholdDeltas(Plan plan, long[] totals) {
+  static double sumThresholdDeltas(Plan plan, long[] totals) {
     double delta = 0;
     Release tested = plan.releases().getFirst();
     for (Release release : plan.releases()) {
@@ -424,7 +424,7 @@ class DisclosureControlTest {
     return result;
   }
 
-  private static Map<String, Long> createTypicalRecord(long bmi) {
+  static Map<String, Long> createTypicalRecord(long bmi) {
     return Map.of(
         "age",
         50L,
@@ -445,7 +445,7 @@ class DisclosureControlTest {
   }
 
   /** Each column is null, at an end of its range or anywhere in it. */
-  private static List<Map<String, Long>> createPerson(Random random, int unitCount) {
+  static List<Map<String, Long>> createPerson(Random random, int unitCount) {
     return Stream.<Map<String, Long>>generate(
             () -> {
               var record = new HashMap<String, Long>();

@@ -9,7 +9,6 @@ import static org.ruvale.query.expression.Implications.provesImplication;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.ruvale.query.compiler.Variables.Reduction;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Operator;
 import org.ruvale.query.plan.Plan.Aggregate;
@@ -38,6 +37,7 @@ record NullTimes(Variables variables, Expression cohort) {
             event,
             node ->
                 variables
+                    .getReductions()
                     .findReduction(node)
                     .filter(x -> x.aggregate() == Aggregate.EXISTS && requiredRecords.contains(x))
                     .map(_ -> TRUE));
@@ -80,7 +80,7 @@ record NullTimes(Variables variables, Expression cohort) {
 
   private List<Reduction> listReductions(List<Expression> roots) {
     return Expression.listInputs(roots).stream()
-        .flatMap(input -> variables.findReduction(input).stream())
+        .flatMap(input -> variables.getReductions().findReduction(input).stream())
         .toList();
   }
 
@@ -95,6 +95,7 @@ record NullTimes(Variables variables, Expression cohort) {
 
   private Optional<Expression> substituteEmptyReduction(Expression node, List<Reduction> records) {
     return variables
+        .getReductions()
         .findReduction(node)
         .filter(x -> x.aggregate() == Aggregate.EXISTS || x.aggregate() == Aggregate.COUNT)
         .filter(x -> records.stream().anyMatch(superset -> selectsSubset(x, superset)))

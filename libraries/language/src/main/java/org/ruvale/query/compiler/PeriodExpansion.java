@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.ruvale.query.compiler.Variables.Reduction;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Expressions;
 import org.ruvale.query.expression.Input;
@@ -23,7 +22,7 @@ import org.ruvale.query.plan.Tabulation;
  * decodes it. Whatever does not read the period stays one expression, which is computed once.
  */
 final class PeriodExpansion {
-  private final Variables variables;
+  private final Reductions variables;
   private final Tabulation generic;
   private final int periodCount;
 
@@ -31,7 +30,7 @@ final class PeriodExpansion {
   private final List<Expression> dependentNodes = new ArrayList<>();
 
   /** The first group factor of {@code generic} is the period. */
-  PeriodExpansion(Tabulation generic, Variables variables) {
+  PeriodExpansion(Tabulation generic, Reductions variables) {
     this.generic = generic;
     this.variables = variables;
     this.periodCount = generic.groups().getFirst().levelCount();

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.ruvale.query.compiler.Variables.Reduction;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Expressions;
 import org.ruvale.query.expression.Input;
@@ -26,7 +25,7 @@ import org.ruvale.query.plan.Tabulation;
 record Planner(
     EpisodeDefinitions episodes,
     Optional<IndexDefinition> index,
-    Variables definitions,
+    Reductions definitions,
     Expression startDate) {
   /** The parts of a {@link Plan} that precede disclosure control. */
   record Dataflow(

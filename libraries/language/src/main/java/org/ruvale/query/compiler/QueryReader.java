@@ -113,7 +113,7 @@ public final class QueryReader {
         Errors.locate(measureNode, () -> DisclosureControl.protectStudy(study, parameters));
     checkResultSize(mechanism, measureNode);
 
-    var planner = new Planner(episodes, index, variables, startDate.value());
+    var planner = new Planner(episodes, index, variables.getReductions(), startDate.value());
     var tabulation = new Tabulation(filter, groups, mechanism.tallies(), mechanism.fits());
     Planner.Dataflow dataflow =
         Errors.locate(
@@ -121,7 +121,7 @@ public final class QueryReader {
             () ->
                 planner.planDataflow(
                     calendar.hasPeriods()
-                        ? new PeriodExpansion(tabulation, variables).expandPeriods()
+                        ? new PeriodExpansion(tabulation, variables.getReductions()).expandPeriods()
                         : tabulation,
                     selection));
     String canonicalText = formatCanonical(codeLists, sites);

@@ -102,7 +102,14 @@ final class RecordScope extends Scope {
 
   /** Returns a calendar date or a variable. A column hides a variable of its name. */
   private Optional<SqlValue> findUnitValue(String name, boolean isNullTested) {
-    if (variables == null || ColumnEncoding.findColumn(settings.dictionary(), name).isPresent()) {
+    if (variables == null) {
+      return Optional.empty();
+    }
+    if (ColumnEncoding.findColumn(settings.dictionary(), name).isPresent()) {
+      checkArgument(
+          !variables.isOtherAgeOnDate(name),
+          "%s is both a column of the record and a variable with age_on; rename the variable",
+          name);
       return Optional.empty();
     }
     return variables

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.ruvale.query.compiler.Variables.Reduction;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Expressions;
 import org.ruvale.query.expression.Input;
@@ -68,7 +67,7 @@ record SelectionReader(
   private Optional<Expression> findRequiredFilter(Expression condition) {
     for (Expression input : Expression.listInputs(List.of(condition))) {
       if (input.getInput() instanceof Input.VariableValue(int reductionIndex)) {
-        Reduction reduction = variables.getReduction(reductionIndex);
+        Reduction reduction = variables.getReductions().getReduction(reductionIndex);
         boolean isZeroWithoutRecords =
             reduction.aggregate() == Aggregate.EXISTS || reduction.aggregate() == Aggregate.COUNT;
         if (isZeroWithoutRecords && Expressions.requiresNonZero(condition, input)) {

@@ -14,7 +14,7 @@ import org.ruvale.query.syntax.DocumentNode;
 /**
  * A variable's {@code window}: {@code from} to {@code to} days after its anchor.
  *
- * @param anchor in a {@link Variables.Reduction}, the site expression of the index record's {@code
+ * @param anchor in a {@link Reduction}, the site expression of the index record's {@code
  *     start_date} or {@code end_date}; the window of any other date is part of the filter
  */
 record Window(Expression anchor, long from, long to) {

@@ -34,6 +34,9 @@ export function formatUnit(expression, query, dictionary) {
       : COLUMN_UNITS.get(name);
   const getVariableUnit = (name) => {
     const variable = query.variables?.[name];
+    if (variable?.aggregate === "min_span") {
+      return "days";
+    }
     return variable?.value && variable.aggregate !== "count"
       ? inferUnit(variable.value, getColumnUnit)
       : undefined;

@@ -2,6 +2,7 @@
 
 import { drawIntervalChart } from "./interval-chart.js";
 import { createGroupLabeler, formatUnit, getCountUnit, listGroupColumns } from "./labels.js";
+import { drawSeriesCharts } from "./series-chart.js";
 import { drawSurvivalCharts } from "./survival-chart.js";
 
 const RATIO_AXES = {
@@ -30,15 +31,23 @@ export function drawPlots(container, { columns, rows }, measure, query, dictiona
     row.term === "intercept" &&
     measure.type !== "cox_regression" &&
     (index === 0 || labelGroup(rows[index - 1]) !== labelGroup(row));
+  // The first group column of a query with periods is the period, which gets an axis of its own.
+  const isSeries = query.periods?.count > 1;
+  const labelPoint = isSeries ? createGroupLabeler(columns.slice(1)) : labelGroup;
   const points = rows
     .filter((row, index) => !isIntercept(row, index))
     .map((row) => ({
-      label: [labelGroup(row), labelPart(row, axis.part)].filter(Boolean).join(" · ") || "All",
+      period: row.period,
+      label: [labelPoint(row), labelPart(row, axis.part)].filter(Boolean).join(" · ") || "All",
       value: readValue(row, field),
       lower: readValue(row, `${boundPrefix}lower_95`),
       upper: readValue(row, `${boundPrefix}upper_95`),
       isSuppressed: row.suppressed,
     }));
+  if (isSeries) {
+    drawSeriesCharts(container, points, axis);
+    return;
+  }
   const categories = [...listGroupColumns(columns), ...(axis.part ? [axis.part] : [])];
   drawIntervalChart(container, points, {
     ...axis,
