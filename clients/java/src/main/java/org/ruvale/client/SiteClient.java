@@ -18,6 +18,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -64,17 +65,53 @@ public final class SiteClient {
     if (options.idempotencyKey() != null) {
       request.header("Idempotency-Key", encodeKey(options.idempotencyKey()));
     }
-    StringBuilder path = new StringBuilder("/v1/batches?dry_run=" + options.dryRun());
-    for (Map.Entry<String, String> parameter : options.formatParameters()) {
-      path.append('&')
-          .append(parameter.getKey())
-          .append('=')
-          .append(URLEncoder.encode(parameter.getValue(), UTF_8));
-    }
-    JsonNode batch = parseBody(transport.send(path.toString(), request, deadline));
+    String path = formatPath("/v1/batches?dry_run=" + options.dryRun(), options.formatParameters());
+    JsonNode batch = parseBody(transport.send(path, request, deadline));
     return options.waitForAcknowledgement()
         ? waitUntilAcknowledged(batch, Instant.now().plus(options.timeout()))
         : batch;
+  }
+
+  private static String formatPath(String prefix, List<Map.Entry<String, String>> parameters) {
+    return parameters.stream()
+        .map(parameter ->
+            "&" + parameter.getKey() + "=" + URLEncoder.encode(parameter.getValue(), UTF_8))
+        .collect(Collectors.joining("", prefix, ""));
+  }
+
+  /** Withdraws the records of a list of patients, and keeps their later ones out. */
+  public JsonNode optOutPatients(byte[] list, IngestOptions options)
+      throws IOException, InterruptedException {
+    return sendPatientList("/v1/opt-outs?undo=false&", list, options);
+  }
+
+  /** Accepts later records of a list of patients again. */
+  public JsonNode undoOptOuts(byte[] list, IngestOptions options)
+      throws IOException, InterruptedException {
+    return sendPatientList("/v1/opt-outs?undo=true&", list, options);
+  }
+
+  /** As {@link #optOutPatients}, and erases their rows once no retained epoch has them. */
+  public JsonNode erasePatients(byte[] list, IngestOptions options)
+      throws IOException, InterruptedException {
+    return sendPatientList("/v1/erasures?", list, options);
+  }
+
+  /** Returns the receipts of the site's erasures, under {@code erasures}. */
+  public JsonNode fetchErasures() throws IOException, InterruptedException {
+    return sendRequest("/v1/erasures", createRequest());
+  }
+
+  private JsonNode sendPatientList(String prefix, byte[] list, IngestOptions options)
+      throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(options.timeout());
+    HttpRequest.Builder request =
+        createRequest()
+            .header("Content-Type", "text/csv")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(list));
+    String path = formatPath(prefix + "dry_run=" + options.dryRun(), options.formatParameters());
+    JsonNode receipt = parseBody(transport.send(path, request, deadline));
+    return options.waitForAcknowledgement() ? waitUntilAcknowledged(receipt, deadline) : receipt;
   }
 
   /** Percent-encodes non-ASCII characters, for each of which {@link HttpClient} would send "?". */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.wrapped.ProgressBarWrappedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class IngestCommand implements Callable<Integer> {
   @Mixin ProfileOption profileOption;
   @Mixin OutputOption output;
   @Mixin InputFormatOptions format;
+  @Mixin SnapshotOptions snapshot;
 
   @Option(
       names = "--site",
@@ -103,6 +105,7 @@ final class IngestCommand implements Callable<Integer> {
     if (idempotencyKey != null && files.size() > 1) {
       throw new IllegalArgumentException("--idempotency-key identifies one batch; give one file");
     }
+    snapshot.checkFileCount(files.size());
     List<Map.Entry<String, String>> parameters = new ArrayList<>(format.listParameters());
     if (lostBatchId != null) {
       if (files.size() > 1) {
@@ -131,10 +134,16 @@ final class IngestCommand implements Callable<Integer> {
             client,
             sources,
             (file, isDryRun) ->
-                uploadFile(
-                    client,
-                    file,
-                    new IngestOptions(idempotencyKey, isDryRun, false, timeout, parameters)));
+                snapshot.sendUpload(further ->
+                    uploadFile(
+                        client,
+                        file,
+                        new IngestOptions(
+                            idempotencyKey,
+                            isDryRun,
+                            false,
+                            timeout,
+                            Stream.concat(parameters.stream(), further.stream()).toList()))));
     for (Path file : files) {
       try {
         batches.add(uploads.uploadFile(batches.size(), dryRun));

@@ -4,20 +4,26 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.cluster.ClusterOptions;
+import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NetworkStatus;
 import org.ruvale.cluster.provision.CertificateAuthority;
 import org.ruvale.cluster.provision.MembershipRequest;
 import org.ruvale.cluster.provision.NetworkAuthority;
+import org.ruvale.cluster.provision.NetworkEditor;
 import org.ruvale.cluster.provision.RequestFile;
 import org.ruvale.config.ConfigFiles;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NetworkValidator;
 import org.ruvale.config.Placement;
 import org.ruvale.config.PrivacyLimits;
+import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.security.PemFiles;
+import org.ruvale.site.ingest.RecordSchema;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -91,6 +97,37 @@ final class NetworkCommand {
       description = "Write the next version of the description, in the current format.")
   void upgradeNetwork(@Mixin AuthorityOption authority) throws IOException {
     authority.open().editNetwork(_ -> {});
+  }
+
+  @Command(
+      name = "add-column",
+      description =
+          "Add clinical columns, levels or code lists; earlier rows have null in new columns.")
+  void addColumns(
+      @Mixin AuthorityOption authority,
+      @Parameters(paramLabel = "FILE", description = "YAML, as for --dictionary.")
+          Path dictionaryFile)
+      throws IOException {
+    DictionaryFile additions = DictionaryFile.readFile(dictionaryFile);
+    Consumer<NetworkEditor> change =
+        editor ->
+            editor.editDictionary(current -> {
+              DataDictionary extended = additions.extendDictionary(current.dictionary());
+              RecordSchema.checkColumnNames(extended, current.linkage().extraIdentifiers());
+              return extended;
+            });
+    Optional<LocalCluster> cluster = LocalCluster.findByAuthority(authority.directory);
+    NetworkConfig network =
+        cluster.isPresent()
+            ? cluster.get().editNetwork(change)
+            : authority.open().editNetwork(change);
+    System.out.printf(
+        "Version %d has the columns %s.%nNodes load it without a restart%s.%n",
+        network.version(),
+        String.join(
+            ", ",
+            network.dictionary().columns().stream().map(DataDictionary.Column::name).toList()),
+        cluster.isPresent() ? "" : ", once their organization has installed it");
   }
 
   @Command(

@@ -95,7 +95,7 @@ final class NetworkOptions {
     }
     DataDictionary dictionary = DataDictionary.DEFAULT;
     if (dictionaryFile != null) {
-      dictionary = DictionaryFile.readDictionary(dictionaryFile);
+      dictionary = DictionaryFile.readFile(dictionaryFile).createDictionary();
       options.setDictionary(dictionary);
     }
     RecordSchema.checkColumnNames(

@@ -19,7 +19,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(description = "Manage a site's policy and the linkage key, and read its audit log.")
+@Command(
+    description = "Manage a site's policy, opt-outs and the linkage key, and read its audit log.")
 final class SiteCommand {
   /** The arguments of every subcommand. */
   static final class Target {
@@ -100,6 +101,41 @@ final class SiteCommand {
             policy.putNull("mix_delay_seconds");
           }
         }));
+  }
+
+  @Command(
+      name = "opt-out",
+      description = "Withdraw the records of some patients, and keep their later ones out.")
+  void optOutPatients(
+      @Mixin Target site,
+      @Mixin OutputOption output,
+      @Mixin PatientListOptions list,
+      @Option(
+              names = "--undo",
+              description = "Accept their records again, from the next file that has them.")
+          boolean undo)
+      throws IOException, InterruptedException {
+    SiteClient client = site.createClient();
+    output.printDocument(
+        undo
+            ? client.undoOptOuts(list.readList(), list.toIngestOptions())
+            : client.optOutPatients(list.readList(), list.toIngestOptions()));
+  }
+
+  @Command(
+      name = "erase",
+      description =
+          "Opt patients out, and remove their rows from all disks once no retained epoch has them.")
+  void erasePatients(@Mixin Target site, @Mixin OutputOption output, @Mixin PatientListOptions list)
+      throws IOException, InterruptedException {
+    output.printDocument(
+        site.createClient().erasePatients(list.readList(), list.toIngestOptions()));
+  }
+
+  @Command(name = "erasures", description = "Show the progress of the site's erasures.")
+  void showErasures(@Mixin Target site, @Mixin OutputOption output)
+      throws IOException, InterruptedException {
+    output.printDocument(site.createClient().fetchErasures());
   }
 
   @Command(

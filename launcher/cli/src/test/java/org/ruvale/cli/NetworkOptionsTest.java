@@ -18,6 +18,8 @@ import org.ruvale.query.schema.DataDictionary;
 import picocli.CommandLine;
 
 class NetworkOptionsTest {
+  private static final String STAGE_DICTIONARY =
+      "{columns: [{name: stage, kind: category, levels: [I, II]}], code_lists: {heart: [I50]}}";
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -71,8 +73,68 @@ class NetworkOptionsTest {
         .hasMessageNotContaining("org.ruvale");
   }
 
+  @Test
+  void ownColumnReplacesAnOptionalBuiltInOne() throws IOException {
+    assertThat(readDictionary("columns: [{name: value, kind: date}]").columns())
+        .filteredOn(column -> column.name().equals("value"))
+        .containsExactly(DataDictionary.Column.ofKind("value", DataDictionary.Kind.DATE));
+  }
+
+  @Test
+  void addedLevelsKeepTheIndexesOfStoredOnesAndEarlierDefinitionsStaySelectable()
+      throws IOException {
+    DataDictionary current = readDictionary(STAGE_DICTIONARY);
+    DictionaryFile additions =
+        readFile(
+            """
+            columns:
+              - {name: stage, kind: category, levels: [II, III]}
+              - {name: record_type, kind: category, levels: [telehealth]}
+              - {name: egfr, kind: number, min: 0.0, max: 200.0}
+            """);
+    DataDictionary extended = additions.extendDictionary(current);
+
+    assertThat(extended.findColumn("stage").orElseThrow().levels())
+        .containsExactly("I", "II", "III");
+    assertThat(extended.findColumn("record_type").orElseThrow().levels())
+        .hasSize(11)
+        .endsWith("observation_period", "telehealth");
+    assertThat(extended.isExtensionOf(current)).isTrue();
+    assertThat(current.isExtensionOf(extended)).isFalse();
+    assertThat(extended.selectDefinitions(current.listColumnDigests())).isEqualTo(current);
+    assertThat(current.selectDefinitions(extended.listColumnDigests()).findColumn("stage"))
+        .isEmpty();
+    assertThat(additions.extendDictionary(extended)).isEqualTo(extended);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          columns: [{name: stage, kind: category, levels: [I, Ib, II]}] | can only be appended
+          columns: [{name: stage, kind: category, levels: [ii]}] | only in letter case
+          columns: [{name: stage, kind: date}] | stored values fix its definition
+          columns: [{name: bmi, kind: number, min: 10.0, max: 99.0}] | stored values fix its definition
+          columns: [{name: sex, kind: category, levels: [x]}] | other than sex
+          columns: [{name: a b, kind: date}] | no query could name
+          columns: [{name: a, kind: date}, {name: a, kind: codes}] | twice
+          columns: [{name: a, kind: number, min: 0.0000000001, max: 9999999999}] | 18 digits
+          code_lists: {heart: [I51]} | another code list
+          """)
+  void refusesAnAdditionThatChangesADefinition(String yaml, String expectedMessage)
+      throws IOException {
+    DataDictionary current = readDictionary(STAGE_DICTIONARY);
+    assertThatThrownBy(() -> readFile(yaml).extendDictionary(current))
+        .hasMessageContaining(expectedMessage);
+  }
+
   private DataDictionary readDictionary(String yaml) throws IOException {
-    return DictionaryFile.readDictionary(Files.writeString(directory.resolve("own.yaml"), yaml));
+    return readFile(yaml).createDictionary();
+  }
+
+  private DictionaryFile readFile(String yaml) throws IOException {
+    return DictionaryFile.readFile(Files.writeString(directory.resolve("own.yaml"), yaml));
   }
 
   private void applyOptions(String columnName) throws IOException {

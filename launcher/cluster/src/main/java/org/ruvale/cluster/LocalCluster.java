@@ -8,14 +8,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.ruvale.client.Profile;
+import org.ruvale.cluster.provision.NetworkEditor;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.cluster.provision.Profiles;
 import org.ruvale.config.ConfigException;
+import org.ruvale.config.ConfigFiles;
 import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NetworkValidator;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 
@@ -59,6 +64,31 @@ public final class LocalCluster {
           directory + " is not a local cluster; create one with 'ruvale cluster init'");
     }
     return new LocalCluster(directory.toRealPath());
+  }
+
+  /** Finds the cluster that is {@code directory}, or whose {@code authority/} that is. */
+  public static Optional<LocalCluster> findByAuthority(Path directory) throws IOException {
+    for (Path candidate : List.of(directory, directory.resolve(".."))) {
+      if (Files.isDirectory(candidate.resolve("nodes"))
+          && Files.exists(candidate.resolve(Profiles.NETWORK_FILE))
+          && Files.isDirectory(candidate.resolve("authority"))
+          && Files.notExists(candidate.resolve("authority").resolve(Profiles.NETWORK_FILE))
+          && (candidate.equals(directory)
+              || Files.isSameFile(directory, candidate.resolve("authority")))) {
+        return Optional.of(open(candidate));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Writes the next version of the description, which the running nodes load. */
+  public NetworkConfig editNetwork(Consumer<NetworkEditor> change) throws IOException {
+    var editor = new NetworkEditor(network);
+    change.accept(editor);
+    NetworkConfig next = editor.build();
+    NetworkValidator.validate(next);
+    ConfigFiles.write(directory.resolve(Profiles.NETWORK_FILE), next);
+    return next;
   }
 
   public Path getDirectory() {

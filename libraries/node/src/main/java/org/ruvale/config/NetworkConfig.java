@@ -2,6 +2,7 @@ package org.ruvale.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.common.hash.Hashing;
 import com.google.common.net.InetAddresses;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.schema.DataDictionary;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * The public network description that every organization holds a copy of.
@@ -48,6 +50,7 @@ public record NetworkConfig(
     LinkageSettings linkage,
     Map<String, JsonNode> settings) {
   public static final int FORMAT_VERSION = 4;
+  public static final long DEFAULT_EPOCH_RETENTION_SECONDS = 86_400;
 
   /** A description of an earlier release gains the built-in columns that it lacks. */
   public NetworkConfig {
@@ -102,6 +105,16 @@ public record NetworkConfig(
         privacy,
         other.linkage,
         settings);
+  }
+
+  /** Returns how long an epoch can be queried after its successor is published. */
+  @JsonIgnore
+  public Duration getEpochRetention() {
+    return Duration.ofSeconds(
+        settings
+            .getOrDefault(Role.CONTROL.getLabel(), MissingNode.getInstance())
+            .path("epoch_retention_seconds")
+            .asLong(DEFAULT_EPOCH_RETENTION_SECONDS));
   }
 
   public Optional<NodeDescriptor> findNode(String name) {

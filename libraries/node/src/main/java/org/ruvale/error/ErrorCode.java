@@ -16,6 +16,7 @@ public enum ErrorCode {
   METHOD_NOT_ALLOWED(405),
   EPOCH_UNAVAILABLE(409),
   IDEMPOTENCY_KEY_REQUIRED(409),
+  CONFIRMATION_REQUIRED(409),
   POLICY_CHANGED(409),
   POLICY_VERSION_REQUIRED(409),
   /** All replicas of a site have empty disks, and control's log may lack batches of the site. */

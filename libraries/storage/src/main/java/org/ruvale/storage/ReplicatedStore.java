@@ -132,6 +132,12 @@ public final class ReplicatedStore {
     return mapOrFetch(name, isExpectedDigest, "").requireFormat(format);
   }
 
+  /** As {@link #map(String, HashCode, FileFormat)}, for a file with several valid versions. */
+  public MappedFile mapMatching(String name, Predicate<MappedFile> isExpected, FileFormat format)
+      throws IOException {
+    return mapOrFetchMatching(name, isExpected, "").requireFormat(format);
+  }
+
   /** Verifies a file, and fetches it from a peer if necessary. */
   public StoredFile repair(String name, HashCode digest) throws IOException {
     try (MappedFile file = mapOrFetch(name, digest::equals, "")) {
@@ -141,30 +147,36 @@ public final class ReplicatedStore {
 
   MappedFile mapOrFetch(String name, Predicate<HashCode> isExpectedDigest, String preferredPeer)
       throws IOException {
+    return mapOrFetchMatching(
+        name, file -> isExpectedDigest.test(file.getFile().digest()), preferredPeer);
+  }
+
+  private MappedFile mapOrFetchMatching(
+      String name, Predicate<MappedFile> isExpected, String preferredPeer) throws IOException {
     Lock lock = repairLocks.get(name);
     lock.lock();
     try {
       try {
-        return requireDigest(FileStore.mapPath(name, localStore.getPath(name)), isExpectedDigest);
+        return requireMatch(FileStore.mapPath(name, localStore.getPath(name)), isExpected);
       } catch (CorruptFileException e) {
         LOGGER.warn("Repairing from a peer: {}", e.getMessage());
       } catch (NoSuchFileException e) {
         LOGGER.debug("Fetching missing file {} from a peer", name);
       }
-      return fetchFromPeers(name, isExpectedDigest, preferredPeer);
+      return fetchFromPeers(name, isExpected, preferredPeer);
     } finally {
       lock.unlock();
     }
   }
 
   private MappedFile fetchFromPeers(
-      String name, Predicate<HashCode> isExpectedDigest, String preferredPeer) throws IOException {
+      String name, Predicate<MappedFile> isExpected, String preferredPeer) throws IOException {
     List<Map.Entry<String, Channel>> candidates = new ArrayList<>(peers.get().entrySet());
     candidates.sort(Comparator.comparing(peer -> !peer.getKey().equals(preferredPeer)));
     List<String> failures = new ArrayList<>();
     for (Map.Entry<String, Channel> peer : candidates) {
       try {
-        return fetchFile(name, isExpectedDigest, peer.getValue());
+        return fetchFile(name, isExpected, peer.getValue());
       } catch (StatusRuntimeException | CorruptFileException e) {
         failures.add(peer.getKey() + ": " + e.getMessage());
       }
@@ -172,7 +184,7 @@ public final class ReplicatedStore {
     throw new IOException("No peer supplied an intact copy of " + name + ": " + failures);
   }
 
-  private MappedFile fetchFile(String name, Predicate<HashCode> isExpectedDigest, Channel peer)
+  private MappedFile fetchFile(String name, Predicate<MappedFile> isExpected, Channel peer)
       throws IOException {
     // A copy outlives the deadline of the call that caused it, so that a retry finds it finished.
     Context context = Context.current().fork();
@@ -188,7 +200,7 @@ public final class ReplicatedStore {
         response.getData().writeTo(file);
         offset += response.getData().size();
       } while (offset < response.getFileSize() && !response.getData().isEmpty());
-      MappedFile mapped = requireDigest(FileStore.mapPath(name, file.getPath()), isExpectedDigest);
+      MappedFile mapped = requireMatch(FileStore.mapPath(name, file.getPath()), isExpected);
       try {
         file.moveTo(localStore.getPath(name));
       } catch (IOException e) {
@@ -201,9 +213,9 @@ public final class ReplicatedStore {
     }
   }
 
-  private static MappedFile requireDigest(MappedFile file, Predicate<HashCode> isExpectedDigest)
+  private static MappedFile requireMatch(MappedFile file, Predicate<MappedFile> isExpected)
       throws CorruptFileException {
-    if (!isExpectedDigest.test(file.getFile().digest())) {
+    if (!isExpected.test(file)) {
       file.close();
       throw new CorruptFileException(file.getFile().name(), "its digest is not the expected one");
     }

@@ -1,6 +1,7 @@
 package org.ruvale.control;
 
 import org.ruvale.config.ConfigException;
+import org.ruvale.config.NetworkConfig;
 
 /**
  * Network-wide settings of control.
@@ -24,7 +25,8 @@ public record ControlSettings(
     long maxRetainedEpochs,
     int maxPinDays) {
   public static final ControlSettings DEFAULT =
-      new ControlSettings(300, 5000, 10_000, 8 << 20, 86_400, 256, 90);
+      new ControlSettings(
+          300, 5000, 10_000, 8 << 20, NetworkConfig.DEFAULT_EPOCH_RETENTION_SECONDS, 256, 90);
 
   public ControlSettings {
     if (electionTimeoutMillis < 50

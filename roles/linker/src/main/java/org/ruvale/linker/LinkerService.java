@@ -174,6 +174,9 @@ final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {
         observer,
         () -> {
           View view = getView(request.getViewId());
+          if (request.getRequiresAllShards()) {
+            store.checkAllShardsHave(view.getPosition());
+          }
           store.compactShards(view.getPosition(), view::isRemoved, request.getMinRecordCount());
           return EMPTY;
         });

@@ -39,8 +39,10 @@ import org.ruvale.rpc.RpcServer;
 import org.ruvale.site.audit.AuditApi;
 import org.ruvale.site.audit.AuditLog;
 import org.ruvale.site.audit.ShareAuthorizer;
+import org.ruvale.site.http.OptOutApi;
 import org.ruvale.site.http.SiteApi;
 import org.ruvale.site.ingest.Ingester;
+import org.ruvale.site.ingest.OptOutRequests;
 import org.ruvale.site.ingest.RecordSchema;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.linkage.EncodingSource;
@@ -52,6 +54,9 @@ import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.BatchRecovery;
 import org.ruvale.site.log.LogFollower;
 import org.ruvale.site.log.RecordIndex;
+import org.ruvale.site.optout.Eraser;
+import org.ruvale.site.optout.OptOutStore;
+import org.ruvale.site.optout.PatientRecords;
 import org.ruvale.site.share.ColumnShareSource;
 import org.ruvale.site.share.ShareWarmUp;
 import org.ruvale.site.standby.StandbyChunkService;
@@ -71,6 +76,7 @@ public final class SiteNode implements RoleServer {
   private static final Duration INDEX_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MARKER_CHECK_INTERVAL = Duration.ofMillis(200);
   private static final Duration STATE_CHANGE_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration OPT_OUT_CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final Duration SCRUB_INTERVAL = Duration.ofMinutes(15);
 
   // Far longer than any upload takes from its stored segment to its commit.
@@ -97,6 +103,9 @@ public final class SiteNode implements RoleServer {
   private final InitializationMarker marker;
   private final PeerHistoryCheck peerCheck;
   private final Ingester ingester;
+  private final OptOutStore optOuts;
+  private final OptOutRequests optOutRequests;
+  private final Eraser eraser;
   private final ShareWarmUp warmUp = new ShareWarmUp();
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final ExecutorService streamExecutor =
@@ -134,7 +143,27 @@ public final class SiteNode implements RoleServer {
         new StandbyPublisher(
             context, parseSettings(settings::toStandbySettings), control, follower, this::getPeers);
     var tokens = new IngestTokens(site, settings.ingestTokenVersion(), context.keys(), control);
+    optOuts = new OptOutStore(site, control, backupFiles, secrets.patientKeys(), context.clock());
     ingester = createIngester();
+    optOutRequests =
+        new OptOutRequests(
+            ingester,
+            optOuts,
+            new PatientRecords(log, recordIndex, settings.threadCount()),
+            peerCheck,
+            secrets);
+    eraser =
+        new Eraser(
+            new Eraser.Parts(
+                context.self(),
+                context::network,
+                context.clock(),
+                optOuts,
+                follower,
+                encodings,
+                () -> standby.getActiveLayout().getColumns().isEmpty()),
+            control,
+            log);
     var api =
         new SiteApi(
             site,
@@ -158,6 +187,7 @@ public final class SiteNode implements RoleServer {
         context.createHttpsServer(config -> {
           api.configureRoutes(config);
           auditApi.configureRoutes(config);
+          new OptOutApi(format, optOutRequests, eraser).configureRoutes(config);
         });
   }
 
@@ -175,7 +205,12 @@ public final class SiteNode implements RoleServer {
         .register(context.metrics());
     Gauge.builder("ruvale.site.overdue.seconds", this::getOverdueSeconds)
         .register(context.metrics());
-    tasks.startTask("follow-log", Duration.ZERO, follower::applyNextBatches);
+    tasks.startTask("follow-log", Duration.ZERO, this::followLog);
+    tasks.startTask(
+        "withdraw-opt-outs",
+        OPT_OUT_CHECK_INTERVAL,
+        runWhenReady(optOutRequests::withdrawRemainingRecords));
+    tasks.startTask("erase-rows", INDEX_CHECK_INTERVAL, runWhenReady(eraser::advanceErasures));
     tasks.startTask(
         "warm-up",
         Duration.ZERO,
@@ -223,7 +258,8 @@ public final class SiteNode implements RoleServer {
   }
 
   private boolean areRegistersSynchronized() {
-    return registerCopies.stream().allMatch(RegisterCopy::isSynchronized);
+    return optOuts.isSynchronized()
+        && registerCopies.stream().allMatch(RegisterCopy::isSynchronized);
   }
 
   @Override
@@ -288,6 +324,7 @@ public final class SiteNode implements RoleServer {
     server.register(
         store.createService(_ -> {
           follower.checkControlHasBatches();
+          optOuts.readList();
           log.prepareUpload();
         }),
         new AccessPolicy()
@@ -298,6 +335,21 @@ public final class SiteNode implements RoleServer {
         new AccessPolicy()
             .allowPeers(SitePeerServiceGrpc.getCheckHistoryMethod(), context.principal())
             .allowPeers(SitePeerServiceGrpc.getGetSettingsMethod(), context.principal()));
+  }
+
+  /** The erased rows come first, so that no read sees only some of them in rewritten files. */
+  private void followLog() throws IOException {
+    NetworkState state = optOuts.isSynchronized() ? control.getState() : control.readState();
+    log.setErasedRows(optOuts.synchronizeList(state).getErasedRows());
+    follower.applyNextBatches();
+  }
+
+  private BackgroundTasks.Task runWhenReady(BackgroundTasks.Task task) {
+    return () -> {
+      if (isReady()) {
+        task.run();
+      }
+    };
   }
 
   private void synchronizeMarker() throws IOException, InterruptedException {
@@ -328,6 +380,7 @@ public final class SiteNode implements RoleServer {
   private void checkControlHasHistory() {
     checkState(areRegistersSynchronized(), "Control may lack register values of this replica");
     follower.checkControlHasBatches();
+    optOuts.readList();
   }
 
   private void scrubSegments() throws IOException {
@@ -377,7 +430,8 @@ public final class SiteNode implements RoleServer {
             store.getLocalStore(),
             directory.getSegmentDirectory(),
             settings.threadCount());
-    return new Ingester(environment, store, control, log, recordIndex, follower, peerCheck);
+    return new Ingester(
+        environment, store, control, log, recordIndex, follower, optOuts, peerCheck);
   }
 
   private EncodingSettings createEncodingSettings(LinkageSettings linkage) {

@@ -17,12 +17,13 @@ import org.ruvale.site.input.NumericText;
 
 /**
  * The pseudorandom functions under the site key, which all replicas of a site share: HMAC-SHA256,
- * or SipHash for the order of rows, each with its own derived key. Nothing outside the site can
- * test a guess against their outputs.
+ * or SipHash for the order of rows and for opt-outs, each with its own derived key. Nothing outside
+ * the site can test a guess against their outputs.
  */
 public record SiteSecrets(
     HashFunction recordTokens,
     HashFunction recordKeys,
+    HashFunction patientKeys,
     HashFunction segmentDigests,
     HashFunction uploadDigests,
     HashFunction batchIds,
@@ -41,16 +42,20 @@ public record SiteSecrets(
   public static SiteSecrets derive(
       Function<String, SecretBytes> deriveKey, List<String> operators) {
     Function<String, HashFunction> derive = deriveKey.andThen(SecretKeys::createHmac);
-    ByteBuffer orderKey =
-        ByteBuffer.wrap(deriveKey.apply("record key").toByteArray(InsecureSecretKeyAccess.get()));
     return new SiteSecrets(
         derive.apply("record token"),
-        Hashing.sipHash24(orderKey.getLong(), orderKey.getLong()),
+        createSipHash(deriveKey.apply("record key")),
+        createSipHash(deriveKey.apply("patient key")),
         derive.apply("segment digest"),
         derive.apply("upload digest"),
         derive.apply("batch id"),
         derive.apply("column mask"),
         derive.apply("standby mask for " + String.join(" ", operators)));
+  }
+
+  private static HashFunction createSipHash(SecretBytes key) {
+    ByteBuffer words = ByteBuffer.wrap(key.toByteArray(InsecureSecretKeyAccess.get()));
+    return Hashing.sipHash24(words.getLong(), words.getLong());
   }
 
   /**

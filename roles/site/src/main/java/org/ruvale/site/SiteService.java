@@ -167,6 +167,11 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
     checkRequest(
         watermark == 0 || watermark > snapshot.discardedRowCount(),
         "the site has discarded the rows before watermark");
+    checkRequest(
+        snapshot.erasedRowCount() == 0
+            || watermark == 0
+            || log.getErasedRows().findEndRow(log.listBatches(watermark, log.getRowCount())) == 0,
+        "the site has erased rows that were live at watermark");
     authorizer.authorizeRequest(caller, request);
     var parser =
         new RequestedColumns(

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.config.AggregatorOperators;
 import org.ruvale.config.Committee;
@@ -16,12 +17,14 @@ import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Organization;
 import org.ruvale.config.Role;
+import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.security.PemFiles;
 
 /** Builds the next version of a network description. */
 public final class NetworkEditor {
   private final NetworkConfig base;
   private String caCertificate;
+  private DataDictionary dictionary;
   private final Set<String> revokedCertificates;
   private @Nullable String revocationLists;
   private final List<Organization> organizations;
@@ -33,6 +36,7 @@ public final class NetworkEditor {
   public NetworkEditor(NetworkConfig base) {
     this.base = base;
     caCertificate = base.caCertificate();
+    dictionary = base.dictionary();
     revokedCertificates = new LinkedHashSet<>(base.revokedCertificates());
     revocationLists = base.revocationLists();
     organizations = new ArrayList<>(base.organizations());
@@ -89,6 +93,11 @@ public final class NetworkEditor {
     return new AggregatorOperators(aggregatorOperators, shareIndexes, nodes);
   }
 
+  /** Replaces the dictionary by one that {@code extend} derives from the current description. */
+  public void editDictionary(Function<NetworkConfig, DataDictionary> extend) {
+    dictionary = extend.apply(base);
+  }
+
   public void revokeCertificate(X509Certificate certificate) {
     revokedCertificates.add(certificate.getSerialNumber().toString(16));
   }
@@ -128,7 +137,7 @@ public final class NetworkEditor {
         shareIndexes.isEmpty() ? null : new TreeMap<>(shareIndexes),
         NetworkConfig.computeOrderChecksum(sites, aggregatorOperators, shareIndexes),
         List.copyOf(nodes),
-        base.dictionary(),
+        dictionary,
         base.privacy(),
         base.linkage(),
         base.settings());

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.ruvale.config.Role;
 import org.ruvale.controlclient.BatchStates;
+import org.ruvale.controlclient.ErasureRegisters;
 import org.ruvale.controlclient.EventTypes;
 import org.ruvale.controlclient.Restores;
 import org.ruvale.security.Principal;
@@ -90,6 +91,8 @@ public final class Permissions {
   static boolean mayReadRegister(Principal caller, String key) {
     return mayWriteRegister(caller, key)
         || key.startsWith("network/")
+        || (caller.role() == Role.SITE
+            && key.equals(ErasureRegisters.getCompletionKey(caller.organization())))
         || (caller.role() == Role.GATEWAY && key.equals(EventTypes.REGISTER_KEY))
         || (key.startsWith(Restores.PROJECT_PREFIX)
             && (caller.role() == Role.AGGREGATOR || caller.role() == Role.GATEWAY))

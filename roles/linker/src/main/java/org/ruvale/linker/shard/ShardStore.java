@@ -141,6 +141,13 @@ public final class ShardStore implements Closeable {
     }
   }
 
+  /** Fails if a shard is old or of another generation, so that a compaction would skip it. */
+  public void checkAllShardsHave(LinkerPosition position) {
+    if (shards.size() > Long.bitCount(locateShards(position))) {
+      throw createUnavailable("This linker has shards without mix " + position.getMixCount());
+    }
+  }
+
   /** Deletes the shards that are not in the mask of their generation. */
   public void retainShards(Map<Long, Long> masksByGeneration) throws IOException {
     for (Map.Entry<ShardId, Shard> entry : Map.copyOf(shards).entrySet()) {

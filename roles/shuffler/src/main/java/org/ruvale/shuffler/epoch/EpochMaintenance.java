@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.ledger.Generation;
@@ -30,12 +31,18 @@ final class EpochMaintenance implements AutoCloseable {
   private final LinkerClient linkers;
   private final QualityMonitor quality;
   private final LinkageStatus status;
+  private final Function<PublishedState, Optional<Callable<?>>> prepareErasure;
   private final TaskGroup tasks = new TaskGroup();
   private @Nullable Future<?> task;
   private long compactedViewId;
   private long nextStartNanos = System.nanoTime();
 
-  EpochMaintenance(LinkerClient linkers, QualityMonitor quality, LinkageStatus status) {
+  EpochMaintenance(
+      LinkerClient linkers,
+      QualityMonitor quality,
+      LinkageStatus status,
+      Function<PublishedState, Optional<Callable<?>>> prepareErasure) {
+    this.prepareErasure = prepareErasure;
     this.linkers = linkers;
     this.quality = quality;
     this.status = status;
@@ -64,6 +71,7 @@ final class EpochMaintenance implements AutoCloseable {
       task =
           quality
               .prepareSample(published.generation())
+              .or(() -> mayErase ? prepareErasure.apply(published) : Optional.empty())
               .or(() -> mayErase ? prepareCompaction(published) : Optional.empty())
               .map(tasks::startTask)
               .orElse(null);

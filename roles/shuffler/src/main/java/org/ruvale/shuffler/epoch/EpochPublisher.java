@@ -91,7 +91,12 @@ public final class EpochPublisher {
     background = new BackgroundLinkage(context, builder);
     quality =
         new QualityMonitor(builder.withWorkerFraction(BackgroundLinkage.WORKER_FRACTION).models());
-    maintenance = new EpochMaintenance(linkers, quality, context.status());
+    maintenance =
+        new EpochMaintenance(
+            linkers,
+            quality,
+            context.status(),
+            new EncodingErasure(context, linkers)::prepareCompaction);
     peers = new PeerReports(context);
   }
 

@@ -113,6 +113,24 @@ public record LinkerClient(
     var _ = callLiveLinkers(stub -> stub.compactShards(request));
   }
 
+  /** Has every linker erase all records that {@code view} has removed; false if one could not. */
+  public boolean eraseRemovedRecords(View view) throws IOException, InterruptedException {
+    var request =
+        LinkerCompactRequest.newBuilder()
+            .setLeaseToken(leaseToken)
+            .setViewId(view.message().getViewId())
+            .setMinRecordCount(1)
+            .setRequiresAllShards(true)
+            .build();
+    return callLiveLinkers(
+            stub -> {
+              var _ = view.openOnLinker(stub, leaseToken);
+              return stub.compactShards(request);
+            })
+        .keySet()
+        .containsAll(linkerNames.get());
+  }
+
   /** Has {@code linker} read its frames from the source of {@code mix}. */
   public void stageMix(String linker, LinkerMix mix, long shardMask) {
     LinkerMix message = mix.toBuilder().setLeaseToken(leaseToken).setShardMask(shardMask).build();

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -80,7 +81,8 @@ class EpochMaintenanceTest {
     return new EpochMaintenance(
         linkers,
         new QualityMonitor(new ModelSelector(linkers)),
-        new LinkageStatus(new SimpleMeterRegistry()));
+        new LinkageStatus(new SimpleMeterRegistry()),
+        _ -> Optional.empty());
   }
 
   private static void advanceRepeatedly(

@@ -27,13 +27,20 @@ public final class ColumnStore {
   private final Map<String, ValueColumn> valueColumns = new HashMap<>();
   private final Map<String, CodeColumnBuilder> codeColumns = new HashMap<>();
   private final long discardedRowCount;
+  private final long erasedRowCount;
   private long rowCount;
 
   /** The first {@code rowCount} rows of the site, encoded under {@code dictionary}. */
   public record Snapshot(
-      DataDictionary dictionary, List<ColumnChunk> chunks, long rowCount, long discardedRowCount) {}
+      DataDictionary dictionary,
+      List<ColumnChunk> chunks,
+      long rowCount,
+      long discardedRowCount,
+      long erasedRowCount) {}
 
-  public ColumnStore(DataDictionary dictionary, int sitePosition, long discardedRowCount) {
+  public ColumnStore(
+      DataDictionary dictionary, int sitePosition, long discardedRowCount, long erasedRowCount) {
+    this.erasedRowCount = erasedRowCount;
     this.discardedRowCount = discardedRowCount;
     this.dictionary = dictionary;
     long[] positions = new long[CHUNK_ROWS];
@@ -49,6 +56,10 @@ public final class ColumnStore {
   /** Returns the number of first rows that are empty, because the site has discarded them. */
   public long getDiscardedRowCount() {
     return discardedRowCount;
+  }
+
+  public long getErasedRowCount() {
+    return erasedRowCount;
   }
 
   public long getRowCount() {
@@ -103,7 +114,7 @@ public final class ColumnStore {
   public Snapshot createSnapshot() {
     List<ColumnChunk> chunks = new ArrayList<>(fullChunks);
     chunks.add(buildChunk());
-    return new Snapshot(dictionary, chunks, rowCount, discardedRowCount);
+    return new Snapshot(dictionary, chunks, rowCount, discardedRowCount, erasedRowCount);
   }
 
   private void appendRows(RowGroup rowGroup, int start, int count, int chunkRow) {

@@ -41,6 +41,7 @@ import org.ruvale.site.PeerHistoryCheck;
 import org.ruvale.site.ingest.BatchReceipt;
 import org.ruvale.site.ingest.Ingester;
 import org.ruvale.site.ingest.RejectedRows;
+import org.ruvale.site.ingest.UploadOptions;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.linkage.LinkageKeys;
@@ -77,6 +78,9 @@ public record SiteApi(
       List.of(
           "dry_run",
           "reject_rows",
+          "snapshot",
+          "snapshot_prefix",
+          "max_withdrawals",
           "replace_lost_batch",
           "date_format",
           "charset",
@@ -130,9 +134,12 @@ public record SiteApi(
   private void postBatch(Context request) throws IOException, InterruptedException {
     QueryParameters parameters = QueryParameters.parseRequest(request);
     parameters.checkNames(UPLOAD_PARAMETERS);
-    InputFormat format = parseFormat(parameters);
+
     boolean isDryRun = parseFlag(parameters, "dry_run");
     RejectedRows rejects = parseFlag(parameters, "reject_rows") ? new RejectedRows() : null;
+    var options =
+        new UploadOptions(
+            parseFormat(parameters, defaultFormat), rejects, parseSnapshot(parameters));
     String idempotencyKey = parseIdempotencyKey(request);
     ConnectionLimit.exemptConnection(request);
     InputStream body = request.bodyInputStream();
@@ -140,14 +147,14 @@ public record SiteApi(
     BatchReceipt receipt;
     if (lostBatchId != null) {
       checkRequest(idempotencyKey == null, "replace_lost_batch takes no Idempotency-Key");
-      receipt = ingester.replaceRecords(body, format, rejects, lostBatchId, isDryRun);
+      receipt = ingester.replaceRecords(body, options, lostBatchId, isDryRun);
     } else if (!isReady.getAsBoolean()) {
       checkAvailable(!isDryRun);
-      receipt = ingester.recreateBatch(body, format, rejects);
+      receipt = ingester.recreateBatch(body, options);
     } else if (isDryRun) {
-      receipt = ingester.validateUpload(body, format, rejects, idempotencyKey);
+      receipt = ingester.validateUpload(body, options, idempotencyKey);
     } else {
-      receipt = ingester.ingestUpload(body, format, rejects, idempotencyKey, parseWait(request));
+      receipt = ingester.ingestUpload(body, options, idempotencyKey, parseWait(request));
     }
     sendReceipt(request, receipt);
     if (rejects != null) {
@@ -162,7 +169,22 @@ public record SiteApi(
     }
   }
 
-  private static boolean parseFlag(QueryParameters parameters, String name) {
+  private static UploadOptions.@Nullable Snapshot parseSnapshot(QueryParameters parameters) {
+    List<String> prefixes = List.copyOf(parameters.values().get("snapshot_prefix"));
+    String maxCount = parameters.getValue("max_withdrawals");
+    if (!parseFlag(parameters, "snapshot")) {
+      checkRequest(
+          prefixes.isEmpty() && maxCount == null,
+          "snapshot_prefix and max_withdrawals need snapshot=true");
+      return null;
+    }
+    checkRequest(
+        maxCount == null || maxCount.matches("\\d{1,18}"),
+        "max_withdrawals must be a number from 0");
+    return new UploadOptions.Snapshot(prefixes, maxCount == null ? null : Long.valueOf(maxCount));
+  }
+
+  static boolean parseFlag(QueryParameters parameters, String name) {
     String value = requireNonNullElse(parameters.getValue(name), "false");
     checkRequest(value.matches("true|false"), name + " must be true or false");
     return value.equals("true");
@@ -215,7 +237,7 @@ public record SiteApi(
     sendJson(request, PolicyDocument.fromMessage(policy, network.get()));
   }
 
-  private InputFormat parseFormat(QueryParameters parameters) {
+  static InputFormat parseFormat(QueryParameters parameters, InputFormat defaultFormat) {
     Map<String, String> columnNames = new HashMap<>();
     for (String mapping : parameters.values().get("column")) {
       int separator = mapping.lastIndexOf('=');
@@ -270,7 +292,7 @@ public record SiteApi(
     SiteProblems.describeException(exception).sendResponse(request);
   }
 
-  private static void sendJson(Context request, Object body) {
+  static void sendJson(Context request, Object body) {
     request.contentType("application/json").result(JSON.writeValueAsBytes(body));
   }
 

@@ -9,6 +9,7 @@ import org.ruvale.error.ErrorCode;
 import org.ruvale.error.Problem;
 import org.ruvale.error.RefusedException;
 import org.ruvale.site.ingest.AmbiguousRetryException;
+import org.ruvale.site.ingest.ConfirmationRequiredException;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.storage.DiskFullException;
 import org.slf4j.Logger;
@@ -33,6 +34,8 @@ final class SiteProblems {
               .withField("batch_id", e.getBatchId())
               .withField("later_batch_ids", e.getLaterBatchIds())
               .withField("read_differently", e.isReadDifferently());
+      case ConfirmationRequiredException e ->
+          Problem.fromError(e.getError()).withField("withdrawal_count", e.getWithdrawalCount());
       case HttpResponseException e -> Problem.fromHttpException(e);
       case DiskFullException _ -> Problem.fromCode(ErrorCode.DISK_FULL, detail);
       case ControlException e when e.hasCode(ErrorCode.INVALID_REQUEST) ->

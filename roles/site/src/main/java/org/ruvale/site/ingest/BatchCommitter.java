@@ -13,6 +13,7 @@ import org.ruvale.error.ErrorCode;
 import org.ruvale.error.RefusedException;
 import org.ruvale.node.Failpoints;
 import org.ruvale.site.PeerHistoryCheck;
+import org.ruvale.site.ingest.ImpliedWithdrawals.CompletedBatch;
 import org.ruvale.site.ingest.UploadHistory.UploadId;
 import org.ruvale.site.log.LiveRows;
 import org.ruvale.site.log.RecordIndex;
@@ -61,59 +62,77 @@ final class BatchCommitter {
   }
 
   /** Returns the receipt of a dry run, or throws the refusal of {@link #commitBatch}. */
-  BatchReceipt previewBatch(
-      ParsedBatch batch, ByteString uploadDigest, @Nullable String idempotencyKey) {
+  BatchReceipt previewBatch(UploadReader.Upload file, @Nullable String idempotencyKey)
+      throws IOException {
     long endRow = replica.catchUpWithLog();
-    if (batch.rows().getRowCount() > 0) {
-      UploadId upload = history.identifyUpload(batch, uploadDigest, idempotencyKey);
-      if (upload.isRetry()) {
-        BatchSummary summary = history.findOutcome(upload.batchId(), true).orElseThrow().summary();
-        return new BatchReceipt(upload.batchId(), BatchProgress.VALID, true, summary);
+    try (CompletedBatch completed = changeFinder.completeBatch(file, endRow)) {
+      ParsedBatch batch = completed.batch();
+      if (!file.isEmpty()) {
+        UploadId upload = history.identifyUpload(batch, file.digest(), idempotencyKey);
+        if (upload.isRetry()) {
+          BatchSummary summary =
+              history.findOutcome(upload.batchId(), true).orElseThrow().summary();
+          return new BatchReceipt(upload.batchId(), BatchProgress.VALID, true, summary);
+        }
       }
+      ChangeSet changes = changeFinder.checkNewUpload(batch, endRow);
+      checkWithdrawalsHaveRecords(changes, endRow);
+      return new BatchReceipt(null, BatchProgress.VALID, false, changes.summarizeBatch());
     }
-    ChangeSet changes = changeFinder.checkNewUpload(batch, endRow);
-    checkWithdrawalsHaveRecords(changes, endRow);
-    return new BatchReceipt(null, BatchProgress.VALID, false, changes.summarizeBatch());
   }
 
-  /**
-   * Commits the rows that change a record, or finds the upload of which this is a retry.
-   *
-   * @param uploadDigest the keyed digest of the uploaded bytes and their input format
-   */
-  Outcome commitBatch(ParsedBatch batch, ByteString uploadDigest, @Nullable String idempotencyKey)
+  /** Commits the rows that change a record, or finds the upload of which this is a retry. */
+  Outcome commitBatch(UploadReader.Upload file, @Nullable String idempotencyKey)
       throws IOException, InterruptedException {
     while (true) {
       long endRow = replica.catchUpWithLog();
-      UploadId upload = history.identifyUpload(batch, uploadDigest, idempotencyKey);
-      String batchId = upload.batchId();
-      if (upload.isRetry()) {
-        return history.findOutcome(batchId, true).orElseThrow();
-      }
-      replica.checkRestoreIsCollected();
-      replica.follower().checkBackupIsRecovered();
-      ChangeSet changes = changeFinder.checkNewUpload(batch, endRow);
-      // The peer checks before it stores a copy, but two empty replicas accept any log.
-      if (changes.getRowCount() == 0 || endRow == 0) {
-        peerCheck.checkHistory();
-      }
-      checkWithdrawalsHaveRecords(changes, endRow);
-      if (changes.getRowCount() == 0) {
-        if (changeFinder.hasRecordOf(batch, endRow, replica.catchUpWithLog())) {
-          continue;
+      try (CompletedBatch completed = changeFinder.completeBatch(file, endRow)) {
+        Optional<Outcome> outcome = tryCommit(completed, file.digest(), idempotencyKey, endRow);
+        if (outcome.isPresent()) {
+          return outcome.get();
         }
-        return history.addUnchangedUpload(batchId, uploadDigest, endRow, changes);
-      }
-      Optional<ControlBatch> entry =
-          appendEntry(storeChanges(changes, batchId, uploadDigest), batch, changes, endRow);
-      if (entry.isPresent()) {
-        Failpoints.hit("site.batch-committed");
-        UploadHistory.requireSameUpload(batchId, entry.get().getMetadata(), uploadDigest);
-        // A backup that starts after the response must have the batch's log entry.
-        replica.requireRows(entry.get().getFirstRow() + entry.get().getRowCount());
-        return new Outcome(batchId, entry.get(), false, changes.summarizeBatch());
       }
     }
+  }
+
+  /** Returns nothing if a batch from {@code endRow} on, or an opt-out, has outdated the attempt. */
+  private Optional<Outcome> tryCommit(
+      CompletedBatch completed,
+      ByteString uploadDigest,
+      @Nullable String idempotencyKey,
+      long endRow)
+      throws IOException, InterruptedException {
+    ParsedBatch batch = completed.batch();
+    UploadId upload = history.identifyUpload(batch, uploadDigest, idempotencyKey);
+    String batchId = upload.batchId();
+    if (upload.isRetry()) {
+      return Optional.of(history.findOutcome(batchId, true).orElseThrow());
+    }
+    replica.checkRestoreIsCollected();
+    replica.follower().checkBackupIsRecovered();
+    ChangeSet changes = changeFinder.checkNewUpload(batch, endRow);
+    if (completed.refusal().isPresent()) {
+      throw completed.refusal().get();
+    }
+    // The peer checks before it stores a copy, but two empty replicas accept any log.
+    if (changes.getRowCount() == 0 || endRow == 0) {
+      peerCheck.checkHistory();
+    }
+    checkWithdrawalsHaveRecords(changes, endRow);
+    if (changes.getRowCount() == 0) {
+      return changeFinder.hasRecordOf(batch, endRow, replica.catchUpWithLog())
+              || changeFinder.isOutdated(completed)
+          ? Optional.empty()
+          : Optional.of(history.addUnchangedUpload(batchId, uploadDigest, endRow, changes));
+    }
+    return appendEntry(storeChanges(changes, batchId, uploadDigest), completed, changes, endRow)
+        .map(entry -> {
+          Failpoints.hit("site.batch-committed");
+          UploadHistory.requireSameUpload(batchId, entry.getMetadata(), uploadDigest);
+          // A backup that starts after the response must have the batch's log entry.
+          replica.requireRows(entry.getFirstRow() + entry.getRowCount());
+          return new Outcome(batchId, entry, false, changes.summarizeBatch());
+        });
   }
 
   /**
@@ -150,14 +169,19 @@ final class BatchCommitter {
 
   /** Commits {@code entry}, unless a row from {@code comparedRowCount} on outdates its changes. */
   private Optional<ControlBatch> appendEntry(
-      ControlBatch.Builder entry, ParsedBatch batch, ChangeSet changes, long comparedRowCount)
+      ControlBatch.Builder entry,
+      CompletedBatch completed,
+      ChangeSet changes,
+      long comparedRowCount)
       throws IOException {
     commitLock.lock();
     try {
       while (true) {
         ControlWatermark head = replica.readHead();
         replica.requireRows(head.getRowCount());
-        if (changeFinder.areOutdated(changes, batch, comparedRowCount, head.getRowCount())) {
+        if (changeFinder.isOutdated(completed)
+            || changeFinder.areOutdated(
+                changes, completed.batch(), comparedRowCount, head.getRowCount())) {
           return Optional.empty();
         }
         entry.setReplacingRowCount(

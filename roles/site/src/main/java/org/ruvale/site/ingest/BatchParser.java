@@ -69,7 +69,7 @@ final class BatchParser {
             .summarizeBatch(header.ignoredColumns(), source.getNotes())
             .withNotes(parser.listNotes());
     if (rejectedRows != null) {
-      rejectedRows.setHeader(header.row().cells());
+      rejectedRows.setHeader(header);
       rejectedRows.checkValidRowCount(statistics.rowCount);
     }
     sortedRows.sortRows();
@@ -78,7 +78,8 @@ final class BatchParser {
         statistics.selectColumns(schema.dictionary()),
         header.getFileColumn(Header.RECORD_ID),
         sortedRows,
-        quality.withNotes(FrequentIdentifiers.listNotes(sortedRows, schema)));
+        quality.withNotes(FrequentIdentifiers.listNotes(sortedRows, schema)),
+        0);
   }
 
   /** Encodes the valid rows again, so that the statistics have no other. */

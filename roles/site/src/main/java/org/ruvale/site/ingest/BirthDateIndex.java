@@ -142,12 +142,13 @@ final class BirthDateIndex {
     long[] keys = group.keys();
     BitSet liveRows = replaced.get(firstRow, firstRow + keys.length);
     liveRows.flip(0, keys.length);
+    liveRows.andNot(group.erasedRows());
     liveRows.andNot(group.findRows(fileRows.getKeys()));
     return liveRows;
   }
 
-  /** Returns a set that is never changed afterwards. */
-  private BitSet findReplacedRows(long endRow) {
+  /** Returns the rows before {@code endRow} that a later one replaces; the set never changes. */
+  synchronized BitSet findReplacedRows(long endRow) {
     boolean isLater = endRow >= coveredRowCount;
     BitSet replaced = isLater ? (BitSet) replacedRows.clone() : new BitSet();
     new LiveRows(log, index)

@@ -1,5 +1,6 @@
 package org.ruvale.site.ingest;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,8 +14,11 @@ import org.ruvale.controlclient.EpochSchedule;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.error.RefusedException;
 import org.ruvale.query.schema.DataDictionary.Column;
+import org.ruvale.site.ingest.ImpliedWithdrawals.CompletedBatch;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.RecordIndex;
+import org.ruvale.site.log.StoredBatch;
+import org.ruvale.site.optout.OptOutStore;
 import org.ruvale.wire.ControlBatch;
 
 /** Compares a file with the site's stored rows, through the indexes that it keeps. Thread-safe. */
@@ -29,6 +33,8 @@ final class ChangeFinder {
   private final BirthDateIndex birthDates;
   private final PaddedPatientIds paddedIds;
   private final StoredRowIndexer indexer;
+  private final ImpliedWithdrawals impliedWithdrawals;
+  private final OptOutStore optOuts;
 
   ChangeFinder(Replica replica, RecordIndex index) {
     site = replica.environment().site();
@@ -40,6 +46,8 @@ final class ChangeFinder {
     var identities = new IdentityIndex(log, threadCount);
     birthDates = new BirthDateIndex(log, index, identities);
     paddedIds = new PaddedPatientIds(log, index);
+    impliedWithdrawals = new ImpliedWithdrawals(replica.environment(), log, index, birthDates);
+    optOuts = replica.optOuts();
     recordLimit = new PatientRecordLimit(log, index, identities);
     indexer = new StoredRowIndexer(log, index, identities, paddedIds);
   }
@@ -47,6 +55,17 @@ final class ChangeFinder {
   /** Prepares for the next upload. One thread calls this in a loop. */
   void indexStoredRows() throws InterruptedException {
     indexer.indexNewRows();
+  }
+
+  /** Adds the withdrawals that {@code upload} implies after the first {@code endRow} rows. */
+  CompletedBatch completeBatch(UploadReader.Upload upload, long endRow) throws IOException {
+    return impliedWithdrawals.completeBatch(upload, optOuts.getList(), endRow);
+  }
+
+  /** Returns whether the known opt-outs or the erased rows have changed since the completion. */
+  boolean isOutdated(CompletedBatch completed) {
+    return completed.optOuts().getChangeCount() != optOuts.getList().getChangeCount()
+        || completed.erasedRowCount() != log.getErasedRows().rowCount();
   }
 
   /** As {@link #findChanges}, with the checks that only a file that is no retry must pass. */
@@ -116,6 +135,7 @@ final class ChangeFinder {
     }
     return index
         .findRowGroups(firstRow, endRow, batch.rows().getKeys())
+        .filter(group -> !isOptOut(group.reference().batch()))
         .filter(group ->
             IntStream.range(0, group.keys().length)
                 .anyMatch(row ->
@@ -124,6 +144,14 @@ final class ChangeFinder {
         .map(group -> group.reference().batch().entry().getIdempotencyKey())
         .distinct()
         .toList();
+  }
+
+  boolean hasOptOut(long firstRow, long endRow) {
+    return log.listBatches(firstRow, endRow).stream().anyMatch(ChangeFinder::isOptOut);
+  }
+
+  private static boolean isOptOut(StoredBatch batch) {
+    return batch.entry().getMetadata().equals(UploadReader.Upload.OPT_OUT_DIGEST);
   }
 
   boolean hasRecordOf(ParsedBatch batch, long firstRow, long endRow) {

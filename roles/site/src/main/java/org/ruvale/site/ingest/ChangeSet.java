@@ -59,6 +59,8 @@ final class ChangeSet {
    */
   private final BitSet restatedRows = new BitSet();
 
+  private long absentCount;
+
   private final StoredVersions versions;
 
   private final Multiset<Effect> effects = EnumMultiset.create(Effect.class);
@@ -74,7 +76,8 @@ final class ChangeSet {
     CORRECTED,
     WITHDRAWN,
     UNCHANGED,
-    UNKNOWN_WITHDRAWAL
+    UNKNOWN_WITHDRAWAL,
+    OPTED_OUT
   }
 
   /**
@@ -90,7 +93,7 @@ final class ChangeSet {
     defaultBirthDates = versions.getDefaultBirthDates();
     List<AgeCorrection> corrections = defaultBirthDates.getCorrections();
     int correctionIndex = 0;
-    boolean hasWithdrawals = batch.quality().withdrawals() > 0;
+    boolean hasWithdrawals = batch.quality().withdrawals() > 0 || rows.hasImpliedWithdrawals();
 
     for (int index = 0; index < rows.getRowCount(); index++) {
       while (correctionIndex < corrections.size()
@@ -98,11 +101,12 @@ final class ChangeSet {
         changedIndexes.add(~correctionIndex++);
       }
       Version version = versions.getVersion(index);
-      if (!version.isLive() && !versions.getOtherIds(index).isEmpty()) {
+      long line = rows.hasImpliedWithdrawals() ? rows.getRow(index).getLine() : 0;
+      if (line >= 0 && !version.isLive() && !versions.getOtherIds(index).isEmpty()) {
         version = resolveSpelling(index, version, versions.getOtherIds(index));
       }
       Effect effect = classifyRow(hasWithdrawals && rows.getRow(index).isWithdrawal(), version);
-      effects.add(effect);
+      countEffect(effect, line);
       if (effect == Effect.ADDED && rows.sharesKey(index)) {
         checkHexadecimalIdIsUnique(index);
       }
@@ -134,6 +138,16 @@ final class ChangeSet {
             .sorted()
             .toList();
     errors.checkErrors();
+  }
+
+  /** A negative {@code line} is that of an implied withdrawal. */
+  private void countEffect(Effect effect, long line) {
+    if (line >= 0 || effect == Effect.WITHDRAWN) {
+      effects.add(effect);
+      absentCount += line == EncodedRow.ABSENT_LINE ? 1 : 0;
+    } else if (line == EncodedRow.OPTED_OUT_LINE) {
+      effects.add(Effect.OPTED_OUT);
+    }
   }
 
   private static Effect classifyRow(boolean isWithdrawal, Version version) {
@@ -277,7 +291,9 @@ final class ChangeSet {
         effects.count(Effect.WITHDRAWN),
         effects.count(Effect.UNCHANGED),
         rows.getReplacedCount(),
-        effects.count(Effect.UNKNOWN_WITHDRAWAL));
+        effects.count(Effect.UNKNOWN_WITHDRAWAL),
+        (long) effects.count(Effect.OPTED_OUT),
+        absentCount);
   }
 
   BatchSummary summarizeBatch() {
@@ -332,7 +348,9 @@ final class ChangeSet {
             batch.usedColumns().columns(),
             summarizeQuality(),
             countChanges(),
-            defaultBirthDates.listSharedIdentities()));
+            defaultBirthDates.listSharedIdentities(),
+            batch.erasureCount() == 0 ? null : batch.erasureCount(),
+            null));
   }
 
   private List<IntList> splitRowGroups() {

@@ -8,12 +8,30 @@ import java.util.stream.IntStream;
 import org.ruvale.encoding.Identity;
 import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.segment.CellBuffer;
+import org.ruvale.site.segment.RowGroup;
 
 /**
  * A validated row, as {@link CellBuffer} encodes it: its line in the file, and then a cell for each
  * of {@link RecordSchema#listStoredColumns}, of which the first two are its id and {@code deleted}.
  */
 record EncodedRow(byte[] bytes) {
+  /** The line of a withdrawal that replaces the row of a patient who has opted out. */
+  static final long OPTED_OUT_LINE = -1;
+
+  /** The line of a withdrawal of a record that the file lacks. */
+  static final long ABSENT_LINE = -2;
+
+  static EncodedRow createWithdrawal(long line, String recordId, int columnCount) {
+    var cells = new CellBuffer();
+    cells.addValue(line);
+    cells.addText(recordId);
+    cells.addValue(1);
+    for (int column = 2; column < columnCount; column++) {
+      cells.addValue(RowGroup.NULL);
+    }
+    return new EncodedRow(cells.toByteArray());
+  }
+
   long getLine() {
     return readValue(0);
   }

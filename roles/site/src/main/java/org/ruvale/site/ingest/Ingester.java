@@ -9,6 +9,8 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -24,10 +26,11 @@ import org.ruvale.node.Failpoints;
 import org.ruvale.site.PeerHistoryCheck;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.ingest.BatchCommitter.Outcome;
-import org.ruvale.site.input.InputFormat;
+import org.ruvale.site.ingest.ImpliedWithdrawals.CompletedBatch;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.LogFollower;
 import org.ruvale.site.log.RecordIndex;
+import org.ruvale.site.optout.OptOutStore;
 import org.ruvale.storage.FileStore;
 import org.ruvale.storage.ReplicatedStore;
 import org.ruvale.trace.Trace;
@@ -37,6 +40,7 @@ import org.ruvale.wire.ControlBatch;
 public final class Ingester {
   private final Environment environment;
   private final ControlClient control;
+  private final Replica replica;
   private final ChangeFinder changeFinder;
   private final UploadHistory history;
   private final BatchCommitter committer;
@@ -66,10 +70,11 @@ public final class Ingester {
       BatchLog log,
       RecordIndex index,
       LogFollower follower,
+      OptOutStore optOuts,
       PeerHistoryCheck peerCheck) {
     this.environment = environment;
     this.control = control;
-    var replica = new Replica(environment, store, control, log, follower);
+    replica = new Replica(environment, store, control, log, follower, optOuts);
     changeFinder = new ChangeFinder(replica, index);
     history = new UploadHistory(replica, changeFinder);
     committer = new BatchCommitter(replica, index, changeFinder, history, peerCheck);
@@ -84,38 +89,31 @@ public final class Ingester {
 
   /** Validates a file and stores nothing. */
   public BatchReceipt validateUpload(
-      InputStream upload,
-      InputFormat format,
-      @Nullable RejectedRows rejectedRows,
-      @Nullable String idempotencyKey)
+      InputStream upload, UploadOptions options, @Nullable String idempotencyKey)
       throws IOException, InterruptedException {
-    try (UploadReader.Upload parsed = reader.readUpload(upload, format, rejectedRows)) {
-      return committer.previewBatch(parsed.batch(), parsed.digest(), idempotencyKey);
+    try (UploadReader.Upload parsed = reader.readUpload(upload, options)) {
+      return committer.previewBatch(parsed, idempotencyKey);
     }
   }
 
   /** Commits a file as a batch, and waits up to {@code timeout} for its acknowledgement. */
   public BatchReceipt ingestUpload(
-      InputStream upload,
-      InputFormat format,
-      @Nullable RejectedRows rejectedRows,
-      @Nullable String idempotencyKey,
-      Duration timeout)
+      InputStream upload, UploadOptions options, @Nullable String idempotencyKey, Duration timeout)
       throws IOException, InterruptedException {
     Outcome outcome;
     Trace trace = new Trace("upload");
     uploadCount.incrementAndGet();
-    try (UploadReader.Upload parsed = reader.readUpload(upload, format, rejectedRows)) {
+    try (UploadReader.Upload parsed = reader.readUpload(upload, options)) {
       trace.endPhase("parse");
       Failpoints.hit("site.batch-validated");
-      if (parsed.batch().rows().getRowCount() == 0) {
+      if (parsed.isEmpty()) {
         return new BatchReceipt(
             null,
             BatchProgress.createPublished(control.getState().latestEpoch().getNumber()),
             false,
-            committer.previewBatch(parsed.batch(), parsed.digest(), idempotencyKey).summary());
+            committer.previewBatch(parsed, idempotencyKey).summary());
       }
-      outcome = committer.commitBatch(parsed.batch(), parsed.digest(), idempotencyKey);
+      outcome = committer.commitBatch(parsed, idempotencyKey);
       trace.endPhase("commit");
     } finally {
       uploadCount.decrementAndGet();
@@ -135,34 +133,51 @@ public final class Ingester {
 
   /** Commits a file as all the site's records, if the segment of {@code lostBatchId} is lost. */
   public BatchReceipt replaceRecords(
-      InputStream upload,
-      InputFormat format,
-      @Nullable RejectedRows rejectedRows,
-      String lostBatchId,
-      boolean isDryRun)
+      InputStream upload, UploadOptions options, String lostBatchId, boolean isDryRun)
       throws IOException, InterruptedException {
-    try (UploadReader.Upload parsed = reader.readUpload(upload, format, rejectedRows)) {
+    try (UploadReader.Upload parsed = reader.readUpload(upload, options);
+        CompletedBatch completed = completeWithoutLog(parsed)) {
       if (isDryRun) {
         return new BatchReceipt(
             null,
             BatchProgress.VALID,
             false,
-            lostBatches.previewReplacement(parsed.batch(), lostBatchId));
+            lostBatches.previewReplacement(completed.batch(), lostBatchId));
       }
       return awaitOutcome(
-          lostBatches.replaceRecords(parsed.batch(), parsed.digest(), lostBatchId),
+          lostBatches.replaceRecords(completed.batch(), parsed.digest(), lostBatchId),
           Duration.ZERO,
           false);
     }
   }
 
+  private CompletedBatch completeWithoutLog(UploadReader.Upload upload) throws IOException {
+    replica.optOuts().readList();
+    return changeFinder.completeBatch(upload, 0);
+  }
+
+  /** Returns the rows of this replica's log, once it has all batches and opt-outs. */
+  long catchUpWithLog() {
+    return replica.catchUpWithLog();
+  }
+
+  /** Commits the withdrawals of an opt-out, as far as they change a record or overtake a batch. */
+  void withdrawRecords(List<String> recordIds) throws IOException, InterruptedException {
+    if (!recordIds.isEmpty()) {
+      try (UploadReader.Upload upload = reader.createOptOut(recordIds)) {
+        committer.commitBatch(upload, UUID.randomUUID().toString());
+      }
+    }
+  }
+
   /** Answers the retry of the upload whose segment is missing, and stores that segment again. */
-  public BatchReceipt recreateBatch(
-      InputStream upload, InputFormat format, @Nullable RejectedRows rejectedRows)
+  public BatchReceipt recreateBatch(InputStream upload, UploadOptions options)
       throws IOException, InterruptedException {
-    try (UploadReader.Upload parsed = reader.readUpload(upload, format, rejectedRows)) {
+    try (UploadReader.Upload parsed = reader.readUpload(upload, options);
+        CompletedBatch completed =
+            changeFinder.completeBatch(parsed, replica.log().getRowCount())) {
       return awaitOutcome(
-          lostBatches.recreateBatch(parsed.batch(), parsed.digest()), Duration.ZERO, false);
+          lostBatches.recreateBatch(completed.batch(), parsed.digest()), Duration.ZERO, false);
     }
   }
 

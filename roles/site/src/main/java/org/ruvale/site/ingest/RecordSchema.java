@@ -44,7 +44,7 @@ public record RecordSchema(
       checkArgument(
           otherName == null,
           "the columns '%s' and '%s' have one name, apart from case and punctuation; rename the one"
-              + " that --dictionary or an identifier option declares",
+              + " that the dictionary file or an identifier option declares",
           otherName,
           name);
     }

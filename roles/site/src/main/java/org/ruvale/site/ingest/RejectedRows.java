@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.ruvale.site.input.Header;
 import org.ruvale.site.input.InputError;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.site.input.Row;
@@ -19,6 +20,8 @@ public final class RejectedRows {
 
   private final List<RejectedRow> rows = new ArrayList<>();
   private List<String> header = List.of();
+  private int recordIdIndex;
+  private String recordIdColumn = "";
   private long characterCount;
 
   /** A row of the file, and why it is invalid. */
@@ -33,8 +36,30 @@ public final class RejectedRows {
     return rows.stream().sorted(Comparator.comparingLong(RejectedRow::line)).toList();
   }
 
-  synchronized void setHeader(List<String> header) {
-    this.header = header;
+  synchronized void setHeader(Header fileHeader) {
+    header = fileHeader.row().cells();
+    recordIdIndex = fileHeader.getCellIndex(Header.RECORD_ID);
+    recordIdColumn = fileHeader.getFileColumn(Header.RECORD_ID);
+  }
+
+  /**
+   * Returns the rows' ids.
+   *
+   * @throws InvalidBatchException if one is unreadable, since a snapshot would withdraw its record
+   */
+  synchronized List<String> listRecordIds() {
+    List<String> recordIds = new ArrayList<>();
+    for (RejectedRow row : listRows()) {
+      for (InputError error : row.errors()) {
+        if (error.column() == null || error.column().equals(recordIdColumn)) {
+          String cause = error.cause() + " (a snapshot needs the record_id of every row)";
+          throw new InvalidBatchException(
+              List.of(new InputError(row.line(), error.column(), cause)), 1);
+        }
+      }
+      recordIds.add(new Row(row.line(), row.cells()).getCell(recordIdIndex));
+    }
+    return recordIds;
   }
 
   /**

@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.time.Duration;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.EventTypes;
+import org.ruvale.controlclient.NetworkState;
 import org.ruvale.controlclient.Restores;
 import org.ruvale.error.RefusedException;
 import org.ruvale.node.Failpoints;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.LogFollower;
+import org.ruvale.site.optout.OptOutStore;
 import org.ruvale.site.segment.Segment;
 import org.ruvale.storage.FileOutput;
 import org.ruvale.storage.ReplicatedStore;
@@ -26,12 +28,15 @@ record Replica(
     ReplicatedStore store,
     ControlClient control,
     BatchLog log,
-    LogFollower follower) {
+    LogFollower follower,
+    OptOutStore optOuts) {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
 
-  /** Returns the end of the site's log, from a linearizable read. */
+  /** Returns the end of the site's log, from a linearizable read that also updates the opt-outs. */
   ControlWatermark readHead() {
-    return control.readState().getHead(environment.site());
+    NetworkState state = control.readState();
+    optOuts.synchronizeList(state);
+    return state.getHead(environment.site());
   }
 
   /** Returns the rows of this replica's log, once it has every batch that is committed now. */

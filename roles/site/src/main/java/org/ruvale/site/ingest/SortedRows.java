@@ -12,6 +12,8 @@ import java.nio.channels.FileChannel;
 import java.util.Arrays;
 import java.util.TreeMap;
 import org.ruvale.site.input.NumericText;
+import org.ruvale.site.input.RowSource;
+import org.ruvale.site.segment.CellBuffer;
 import org.ruvale.storage.TemporaryFile;
 
 /**
@@ -24,6 +26,10 @@ final class SortedRows implements Closeable {
   private static final int PREFIX_BITS = 18;
 
   private final TemporaryFile file;
+
+  /** The file of the rows that {@link #copyRows} has taken, whose locations are complements. */
+  private MemorySegment copiedContents = MemorySegment.NULL;
+
   private final LongArrayList keys = new LongArrayList();
 
   /** Each row's offset in the file, followed by {@link #SIZE_BITS} bits of its size. */
@@ -45,8 +51,10 @@ final class SortedRows implements Closeable {
 
   private IdentityRows identities = new IdentityRows(new long[0]);
   private MemorySegment contents = MemorySegment.NULL;
+  private CellBuffer withdrawals = new CellBuffer();
   private long fileSize;
   private long replacedCount;
+  private long copiedReplacedCount = -1;
 
   SortedRows(TemporaryFile file) {
     this.file = file;
@@ -65,7 +73,38 @@ final class SortedRows implements Closeable {
     fileSize += rowGroup.rows().length;
   }
 
+  void appendWithdrawal(long key, EncodedRow row) throws IOException {
+    withdrawals.addEncoded(row.bytes(), 0, row.bytes().length);
+    keys.add(key);
+    identityWords.size(identityWords.size() + IdentityRows.WORDS_PER_ROW);
+    identifierHashes.add(FrequentIdentifiers.hashIdentifiers(row));
+    locations.add(fileSize << SIZE_BITS | row.bytes().length);
+    fileSize += row.bytes().length;
+    if (withdrawals.getSize() >= RowSource.BUFFER_BYTES) {
+      flushWithdrawals();
+    }
+  }
+
+  private void flushWithdrawals() throws IOException {
+    file.write(withdrawals.toByteArray());
+    withdrawals = new CellBuffer();
+  }
+
+  /** Starts with the rows of {@code source}, which has copied none, and must stay open. */
+  void copyRows(SortedRows source) {
+    copiedContents = source.contents;
+    copiedReplacedCount = source.replacedCount;
+    keys.addAll(source.keys);
+    identifierHashes.addAll(source.identifierHashes);
+    for (int index = 0; index < source.getRowCount(); index++) {
+      locations.add(~source.locations.getLong(index));
+      identityWords.add(source.identities.getNameAndDate(index));
+      identityWords.add(source.identities.getDetails(index));
+    }
+  }
+
   void sortRows() throws IOException {
+    flushWithdrawals();
     try (FileChannel channel = FileChannel.open(file.getPath())) {
       contents = channel.map(FileChannel.MapMode.READ_ONLY, 0, fileSize, arena);
     }
@@ -131,13 +170,23 @@ final class SortedRows implements Closeable {
 
   /** Returns the number of rows that a later row of the file has replaced. */
   long getReplacedCount() {
-    return replacedCount;
+    return hasImpliedWithdrawals() ? copiedReplacedCount : replacedCount;
+  }
+
+  boolean hasImpliedWithdrawals() {
+    return copiedReplacedCount >= 0;
   }
 
   EncodedRow getRow(int index) {
     byte[] bytes = new byte[getRowSize(index)];
-    long offset = locations.getLong(index) >>> SIZE_BITS;
-    MemorySegment.copy(contents, JAVA_BYTE, offset, bytes, 0, bytes.length);
+    long offset = getLocation(index) >>> SIZE_BITS;
+    MemorySegment.copy(
+        locations.getLong(index) < 0 ? copiedContents : contents,
+        JAVA_BYTE,
+        offset,
+        bytes,
+        0,
+        bytes.length);
     return new EncodedRow(bytes);
   }
 
@@ -159,7 +208,12 @@ final class SortedRows implements Closeable {
   }
 
   int getRowSize(int index) {
-    return (int) locations.getLong(index) & ((1 << SIZE_BITS) - 1);
+    return (int) getLocation(index) & ((1 << SIZE_BITS) - 1);
+  }
+
+  private long getLocation(int index) {
+    long location = locations.getLong(index);
+    return location < 0 ? ~location : location;
   }
 
   boolean containsKey(long key) {

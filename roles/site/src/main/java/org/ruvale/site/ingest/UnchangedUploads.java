@@ -1,5 +1,7 @@
 package org.ruvale.site.ingest;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.InstantSource;
@@ -33,7 +35,9 @@ public record UnchangedUploads(String site, ControlClient control, InstantSource
             0,
             upload.getUnchanged(),
             upload.getReplacedInFile(),
-            upload.getUnknownWithdrawals());
+            upload.getUnknownWithdrawals(),
+            upload.getOptedOut(),
+            null);
     return new BatchSummary(changes.countFileRows(), changes, null);
   }
 
@@ -53,6 +57,7 @@ public record UnchangedUploads(String site, ControlClient control, InstantSource
             .setUploadDigest(uploadDigest)
             .setEndRow(endRow)
             .setUnchanged(changes.unchanged())
+            .setOptedOut(requireNonNullElse(changes.optedOut(), 0L))
             .setReplacedInFile(changes.replacedInFile())
             .setUnknownWithdrawals(changes.unknownWithdrawals());
     while (true) {

@@ -61,11 +61,14 @@ final class UploadHistory {
     if (earlier == null) {
       return new UploadId(secrets.computeBatchId(identity), false);
     }
-    List<String> laterBatchIds =
-        changeFinder.listChangingBatches(batch, earlier.endRow(), replica.catchUpWithLog());
-    // The site may now read these bytes differently, as after an upgrade.
+    long endRow = replica.catchUpWithLog();
+    List<String> laterBatchIds = changeFinder.listChangingBatches(batch, earlier.endRow(), endRow);
+    // The site may now read these bytes differently, as after an upgrade or the end of an opt-out.
+    long comparedRowCount =
+        changeFinder.hasOptOut(earlier.endRow(), endRow) ? endRow : earlier.endRow();
     boolean isReadDifferently =
-        changeFinder.findChanges(batch, earlier.endRow()).countChanges().countStoredRows() > 0;
+        changeFinder.findChanges(batch, comparedRowCount).countChanges().countStoredRows() > 0
+            || (batch.rows().hasImpliedWithdrawals() && comparedRowCount > earlier.endRow());
     if (!laterBatchIds.isEmpty()) {
       throw new AmbiguousRetryException(earlier.batchId(), laterBatchIds, isReadDifferently);
     }

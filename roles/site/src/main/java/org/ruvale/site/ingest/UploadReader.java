@@ -5,17 +5,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.zip.ZipException;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.TeeInputStream;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.site.input.Header;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.site.input.RowSource;
@@ -34,9 +39,25 @@ final class UploadReader {
   /**
    * A valid file.
    *
-   * @param digest the keyed digest of its uncompressed bytes and its input format
+   * @param digest the keyed digest of its uncompressed bytes and its options
+   * @param rejectedKeys the record keys of a snapshot's rejected rows
+   * @param withdrawnIds the records that an opt-out withdraws
    */
-  record Upload(ParsedBatch batch, ByteString digest) implements Closeable {
+  record Upload(
+      ParsedBatch batch,
+      ByteString digest,
+      UploadOptions.@Nullable Snapshot snapshot,
+      LongSet rejectedKeys,
+      List<String> withdrawnIds)
+      implements Closeable {
+    /** The digest of every opt-out, whose batch has no file. */
+    static final ByteString OPT_OUT_DIGEST = ByteString.copyFromUtf8("opt-out");
+
+    /** Returns whether it cannot change a record. */
+    boolean isEmpty() {
+      return batch.rows().getRowCount() == 0 && snapshot == null && withdrawnIds.isEmpty();
+    }
+
     @Override
     public void close() throws IOException {
       batch.rows().close();
@@ -47,13 +68,22 @@ final class UploadReader {
     this.environment = environment;
   }
 
-  Upload readUpload(InputStream body, InputFormat format, @Nullable RejectedRows rejectedRows)
+  /** Returns an upload without rows that withdraws {@code recordIds}. */
+  Upload createOptOut(List<String> recordIds) throws IOException, InterruptedException {
+    Upload empty =
+        readUpload(
+            new ByteArrayInputStream(Header.RECORD_ID.getBytes(UTF_8)),
+            new UploadOptions(InputFormat.DEFAULT, null, null));
+    return new Upload(empty.batch(), Upload.OPT_OUT_DIGEST, null, LongSet.of(), recordIds);
+  }
+
+  Upload readUpload(InputStream body, UploadOptions options)
       throws IOException, InterruptedException {
     try (TemporaryFile file = environment.segments().createTemporaryFile()) {
       IOUtils.copyLarge(body, file, new byte[RowSource.BUFFER_BYTES]);
       parsers.acquire();
       try {
-        return parseFile(file.getPath(), format, rejectedRows);
+        return parseFile(file.getPath(), options);
       } finally {
         parsers.release();
       }
@@ -64,11 +94,12 @@ final class UploadReader {
     }
   }
 
-  private Upload parseFile(Path file, InputFormat format, @Nullable RejectedRows rejectedRows)
-      throws IOException {
-    String options = format.formatOptions();
+  private Upload parseFile(Path file, UploadOptions options) throws IOException {
+    InputFormat format = options.format();
+    RejectedRows rejectedRows = options.rejectedRows();
+    String optionText = options.formatOptions();
     Hasher hasher = environment.secrets().uploadDigests().newHasher();
-    hasher.putInt(options.length()).putString(options, UTF_8);
+    hasher.putInt(optionText.length()).putString(optionText, UTF_8);
     var rows = new SortedRows(environment.segments().createTemporaryFile());
     try (InputStream input = Files.newInputStream(file);
         RowSource source =
@@ -84,7 +115,18 @@ final class UploadReader {
                   format,
                   environment.secrets()::computeRecordKey,
                   environment.threadCount());
-      return new Upload(batch, ByteString.copyFrom(hasher.hash().asBytes()));
+      var rejectedKeys = new LongOpenHashSet();
+      if (options.snapshot() != null && rejectedRows != null) {
+        rejectedRows
+            .listRecordIds()
+            .forEach(id -> rejectedKeys.add(environment.secrets().computeRecordKey(id)));
+      }
+      return new Upload(
+          batch,
+          ByteString.copyFrom(hasher.hash().asBytes()),
+          options.snapshot(),
+          rejectedKeys,
+          List.of());
     } catch (IOException | RuntimeException e) {
       rows.close();
       throw e;

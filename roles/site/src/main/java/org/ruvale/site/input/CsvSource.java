@@ -35,12 +35,12 @@ public final class CsvSource implements RowSource {
   public static final char UNDECODABLE = '\uffff';
 
   private static final int HEADER_SEARCH_CHARS = 1 << 16;
-  private static final int HEADER_SEARCH_LINES = 30;
+  static final int HEADER_SEARCH_LINES = 30;
   private static final Splitter LINES = Splitter.onPattern("\\r\\n?|\\n");
-  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+  static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
   /** One word with a digit, unlike a title or a column's label. */
-  private static final Pattern TYPICAL_RECORD_ID = Pattern.compile("(?=.*\\d)\\S+");
+  static final Pattern TYPICAL_RECORD_ID = Pattern.compile("(?=.*\\d)\\S+");
 
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\[\\s*)?\\{");
   private static final Pattern PATIENT_ID_HEADER = Pattern.compile("(?i).*\\bpatient.?id\\b");
@@ -128,8 +128,7 @@ public final class CsvSource implements RowSource {
         .formatted(HEADER_SEARCH_LINES);
   }
 
-  private static BufferedReader decodeText(InputStream input, InputFormat format)
-      throws IOException {
+  static BufferedReader decodeText(InputStream input, InputFormat format) throws IOException {
     BOMInputStream content =
         BOMInputStream.builder()
             .setInputStream(input)
@@ -149,7 +148,7 @@ public final class CsvSource implements RowSource {
   }
 
   /** Returns a row without cells if {@code line} is empty or malformed. */
-  private static Row parseLine(String line, char separator) {
+  static Row parseLine(String line, char separator) {
     try {
       return createReader(new StringReader(line), separator, '"', 0).stream()
           .findFirst()
@@ -159,7 +158,7 @@ public final class CsvSource implements RowSource {
     }
   }
 
-  private static CsvReader<Row> createReader(
+  static CsvReader<Row> createReader(
       Reader reader, char separator, char quote, int titleLineCount) {
     return CsvReader.builder()
         .quoteCharacter(quote)

@@ -115,9 +115,12 @@ public record Header(
   }
 
   static OptionalInt findRecordIdIndex(Row row, InputFormat format) {
+    return findColumnIndex(row, RECORD_ID, format);
+  }
+
+  static OptionalInt findColumnIndex(Row row, String column, InputFormat format) {
     return IntStream.range(0, row.cells().size())
-        .filter(
-            index -> normalizeName(mapName(row, index, format)).equals(normalizeName(RECORD_ID)))
+        .filter(index -> normalizeName(mapName(row, index, format)).equals(normalizeName(column)))
         .findFirst();
   }
 

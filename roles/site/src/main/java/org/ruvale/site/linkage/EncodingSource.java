@@ -164,6 +164,13 @@ public final class EncodingSource {
     preparedRowCount = endRow;
   }
 
+  /** Deletes what was derived from rows that have been erased since. */
+  public void deleteCaches() throws IOException {
+    nameCountStore.deleteCounts();
+    nameCountsByHorizon.invalidateAll();
+    recentRowGroups.invalidateAll();
+  }
+
   /** Frees the encoders and row groups that no recent pull has used. */
   public void evictIdleEntries() {
     workerPools.cleanUp();
@@ -282,7 +289,10 @@ public final class EncodingSource {
       int row = (int) (firstRow - rowGroup.getFirstRow()) + index;
       String recordId = identities.getRecordId(row);
       run.addOrderKeys(SiteSecrets.getOrderKey(recordKeys[row]));
-      if (firstRow < log.getDiscardedRowCount() || outdatedIds.contains(recordId)) {
+      // An erased row has an empty id.
+      if (firstRow < log.getDiscardedRowCount()
+          || recordId.isEmpty()
+          || outdatedIds.contains(recordId)) {
         withdrawals.set(index);
         continue;
       }
@@ -296,10 +306,11 @@ public final class EncodingSource {
     return run.setFirstRow(firstRow)
         .setRowCount(rowCount)
         .setAdditionsOnly(
-            Caches.getOrLoad(
-                additionsOnlyBySequence,
-                rowGroup.batch().entry().getSequence(),
-                () -> hasOnlyAdditions(rowGroup.batch())))
+            log.getErasedRows().rowCount() == 0
+                && Caches.getOrLoad(
+                    additionsOnlyBySequence,
+                    rowGroup.batch().entry().getSequence(),
+                    () -> hasOnlyAdditions(rowGroup.batch())))
         .setRecordTokens(UnsafeByteOperations.unsafeWrap(tokens))
         .setWithdrawals(ByteString.copyFrom(withdrawals.toByteArray()));
   }

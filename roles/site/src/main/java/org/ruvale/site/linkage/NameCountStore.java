@@ -41,10 +41,14 @@ public record NameCountStore(FileStore files) {
   private synchronized void replaceFiles(String name, NameCounts counts) throws IOException {
     List<String> names = files.listNames();
     if (names.stream().allMatch(other -> other.compareTo(name) <= 0)) {
-      for (String other : names) {
-        files.delete(other);
-      }
+      deleteCounts();
       files.write(name, FORMAT, counts.toBytes());
+    }
+  }
+
+  synchronized void deleteCounts() throws IOException {
+    for (String name : files.listNames()) {
+      files.delete(name);
     }
   }
 }

@@ -28,7 +28,7 @@ public final class BackupFiles {
   }
 
   /** Stores {@code value} durably, unless an intact file has it. */
-  void storeValue(String prefix, long number, ByteString value) throws IOException {
+  public void storeValue(String prefix, long number, ByteString value) throws IOException {
     if (!readValue(prefix, number).equals(Optional.of(value))) {
       store.write(formatName(prefix, number), FORMAT, value.toByteArray());
     }

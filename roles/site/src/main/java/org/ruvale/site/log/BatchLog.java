@@ -8,14 +8,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
@@ -35,7 +39,8 @@ public final class BatchLog {
   private final SiteDirectory directory;
   private final BatchEntries entries;
   private final ReplicatedStore store;
-  private final SiteSecrets secrets;
+  private final SegmentFiles files;
+  private volatile ErasedRows erasedRows = ErasedRows.NONE;
   private final ConcurrentNavigableMap<Long, StoredBatch> batchesByFirstRow =
       new ConcurrentSkipListMap<>();
   private final Map<ByteString, StoredBatch> lastBatchesByUpload = new ConcurrentHashMap<>();
@@ -46,7 +51,7 @@ public final class BatchLog {
     this.entries = entries;
     this.directory = directory;
     this.store = store;
-    this.secrets = secrets;
+    files = new SegmentFiles(store, secrets);
   }
 
   public long getBatchCount() {
@@ -87,7 +92,7 @@ public final class BatchLog {
 
   /** Returns whether this replica or a peer has an intact copy of a batch's segment. */
   public boolean canObtainSegment(ControlBatch entry) {
-    try (MappedFile _ = mapSegment(entry)) {
+    try (MappedFile _ = files.mapSegment(entry.getDigest())) {
       return true;
     } catch (IOException e) {
       return false;
@@ -112,10 +117,7 @@ public final class BatchLog {
 
   /** Verifies and indexes the stored segment of a batch, which need not be committed. */
   StoredBatch openBatch(ControlBatch entry) throws IOException {
-    String name = SiteDirectory.getSegmentName(entry.getDigest());
-    try (MappedFile file = mapSegment(entry)) {
-      return new StoredBatch(entry, new Segment(store.getLocalStore().getPath(name), file));
-    }
+    return new StoredBatch(entry, files.openSegment(entry.getDigest()));
   }
 
   /** Returns the batch that holds {@code row}, which must be below {@link #getRowCount}. */
@@ -152,7 +154,9 @@ public final class BatchLog {
   }
 
   public RowGroup readRowGroup(RowGroupReference rowGroup) {
-    return readWithRepair(rowGroup.batch(), segment -> segment.readRowGroup(rowGroup.frame()));
+    BitSet blankRows = erasedRows.getRows(rowGroup.batch());
+    return readWithRepair(
+        rowGroup.batch(), segment -> segment.readRowGroup(rowGroup.frame().firstRow(), blankRows));
   }
 
   public BatchSummary readSummary(StoredBatch batch) {
@@ -163,44 +167,95 @@ public final class BatchLog {
   public void verifySegments() throws IOException {
     for (StoredBatch batch : batchesByFirstRow.values()) {
       if (batch.getEndRow() > discardedRowCount) {
-        mapSegment(batch.entry()).close();
+        try (MappedFile file = files.mapSegment(batch.entry().getDigest())) {
+          if (!batch.segment().isIndexOf(file)) {
+            reopenBatch(batch);
+          }
+        }
       }
       entries.storeEntry(batch.entry());
+    }
+  }
+
+  public ErasedRows getErasedRows() {
+    return erasedRows;
+  }
+
+  /** Makes {@code rows} read as blank from now on. */
+  public void setErasedRows(ErasedRows rows) {
+    erasedRows = rows;
+  }
+
+  /** Rewrites each file that still has an erased row. */
+  public void rewriteErasedSegments() throws IOException {
+    for (StoredBatch batch : batchesByFirstRow.tailMap(discardedRowCount).values()) {
+      BitSet rows = erasedRows.getRows(batch);
+      if (batch.segment().getErasedRowCount() < rows.cardinality()) {
+        files.eraseRows(batch.entry().getDigest(), rows);
+        reopenBatch(batch);
+      }
+    }
+  }
+
+  /** Deletes the files of the discarded batches, which are never read. */
+  public void deleteDiscardedSegments() throws IOException {
+    Set<String> names = listSegmentNames(batchesByFirstRow.headMap(discardedRowCount).values());
+    names.removeAll(listSegmentNames(batchesByFirstRow.tailMap(discardedRowCount).values()));
+    for (String name : names) {
+      store.getLocalStore().delete(name);
     }
   }
 
   /** Deletes the segments written before {@code cutoff} that this log lacks: failed uploads. */
   public void deleteUncommittedSegments(Instant cutoff) throws IOException {
     // With an empty log, or an entry beyond it, the segments can be batches that control has lost.
-    if (getBatchCount() == 0 || entries.findBackupEntry(getBatchCount()).isPresent()) {
-      return;
-    }
-    FileStore files = store.getLocalStore();
-    Set<String> names = new HashSet<>(SiteDirectory.listSegmentNames(files));
-    batchesByFirstRow
-        .values()
-        .forEach(batch -> names.remove(SiteDirectory.getSegmentName(batch.entry().getDigest())));
-    for (String name : names) {
-      if (Files.getLastModifiedTime(files.getPath(name)).toInstant().isBefore(cutoff)) {
-        files.delete(name);
+    if (getBatchCount() > 0 && entries.findBackupEntry(getBatchCount()).isEmpty()) {
+      for (String name : listUncommittedSegments(cutoff)) {
+        store.getLocalStore().delete(name);
       }
     }
   }
 
-  private MappedFile mapSegment(ControlBatch entry) throws IOException {
-    return store.map(
-        SiteDirectory.getSegmentName(entry.getDigest()),
-        fileDigest -> secrets.computeBatchDigest(fileDigest).equals(entry.getDigest()),
-        Segment.FORMAT);
+  /** Returns the names of the segments written before {@code cutoff} that this log lacks. */
+  public List<String> listUncommittedSegments(Instant cutoff) throws IOException {
+    FileStore localStore = store.getLocalStore();
+    Set<String> committedNames = listSegmentNames(batchesByFirstRow.values());
+    List<String> names = new ArrayList<>();
+    for (String name : SiteDirectory.listSegmentNames(localStore)) {
+      if (!committedNames.contains(name)
+          && Files.getLastModifiedTime(localStore.getPath(name)).toInstant().isBefore(cutoff)) {
+        names.add(name);
+      }
+    }
+    return names;
+  }
+
+  private static Set<String> listSegmentNames(Collection<StoredBatch> batches) {
+    return batches.stream()
+        .map(batch -> SiteDirectory.getSegmentName(batch.entry().getDigest()))
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** Indexes the batch's file again, since an erasure or a repair may have replaced it. */
+  private StoredBatch reopenBatch(StoredBatch batch) throws IOException {
+    StoredBatch reopened = openBatch(batch.entry());
+    batchesByFirstRow.replace(batch.entry().getFirstRow(), batch, reopened);
+    return reopened;
   }
 
   private <T> T readWithRepair(StoredBatch batch, SegmentRead<T> read) {
+    StoredBatch listed = batchesByFirstRow.get(batch.entry().getFirstRow());
+    StoredBatch current =
+        listed != null
+                && listed.entry().equals(batch.entry())
+                && listed.getEndRow() > discardedRowCount
+            ? listed
+            : batch;
     try {
-      return read.readFrom(batch.segment());
+      return read.readFrom(current.segment());
     } catch (IOException firstFailure) {
       try {
-        mapSegment(batch.entry()).close();
-        return read.readFrom(batch.segment());
+        return read.readFrom(reopenBatch(current).segment());
       } catch (IOException e) {
         e.addSuppressed(firstFailure);
         throw new UncheckedIOException(e);

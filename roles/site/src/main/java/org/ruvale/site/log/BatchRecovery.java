@@ -15,9 +15,7 @@ import org.ruvale.controlclient.Restores;
 import org.ruvale.file.AtomicFiles;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
-import org.ruvale.site.segment.Segment;
 import org.ruvale.storage.FileStore;
-import org.ruvale.storage.MappedFile;
 import org.ruvale.storage.ReplicatedStore;
 import org.ruvale.wire.ControlBatch;
 import org.slf4j.Logger;
@@ -150,14 +148,7 @@ public record BatchRecovery(
 
   private void commitBatch(long sequence, String name) throws IOException {
     ByteString digest = ByteString.copyFrom(HexFormat.of().parseHex(name));
-    long rowCount;
-    try (MappedFile file =
-        store.map(
-            name,
-            fileDigest -> secrets.computeBatchDigest(fileDigest).equals(digest),
-            Segment.FORMAT)) {
-      rowCount = new Segment(store.getLocalStore().getPath(name), file).countRows();
-    }
+    long rowCount = new SegmentFiles(store, secrets).openSegment(digest).countRows();
     Optional<ControlBatch> backupEntry = entries.findBackupEntry(sequence);
     // Only a batch that was lost before the upgrade from release 0.1.0 has no stored entry.
     control.commitBatch(

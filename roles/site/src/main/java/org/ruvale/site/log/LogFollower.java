@@ -146,10 +146,15 @@ public final class LogFollower {
     boolean isNew =
         current == null
             || !current.getDictionary().equals(dictionary)
+            || current.getErasedRowCount() != log.getErasedRows().rowCount()
             || current.getDiscardedRowCount() != log.getDiscardedRowCount();
     if (current == null || isNew) {
       current =
-          new ColumnStore(dictionary, config.getSitePosition(site), log.getDiscardedRowCount());
+          new ColumnStore(
+              dictionary,
+              config.getSitePosition(site),
+              log.getDiscardedRowCount(),
+              log.getErasedRows().rowCount());
     }
     List<RowGroupReference> rowGroups =
         log.listAllRowGroups(current.getRowCount(), log.getRowCount()).toList();

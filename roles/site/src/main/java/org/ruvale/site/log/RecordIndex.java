@@ -31,6 +31,7 @@ public final class RecordIndex {
    * A row group with the key of each of its rows, and its withdrawals and age corrections.
    *
    * @param spellings two bits for each row, which distinguish the spellings of a hexadecimal id
+   * @param erasedRows belong to no record, and repeat a neighbour's key so that the keys ascend
    * @param isSorted whether the keys ascend, which those of an earlier release need not
    */
   public record IndexedRowGroup(
@@ -39,6 +40,7 @@ public final class RecordIndex {
       BitSet withdrawals,
       BitSet ageCorrections,
       BitSet spellings,
+      BitSet erasedRows,
       boolean isSorted) {
     /** Returns the rows with one of {@code sortedKeys}, in time that follows the fewer keys. */
     public BitSet findRows(long[] sortedKeys) {
@@ -55,11 +57,13 @@ public final class RecordIndex {
             rows.set(row);
           }
         }
+        rows.andNot(erasedRows);
         return rows;
       }
       for (int row = 0; row < keys.length; row++) {
         rows.set(row, Arrays.binarySearch(sortedKeys, keys[row]) >= 0);
       }
+      rows.andNot(erasedRows);
       return rows;
     }
 
@@ -99,7 +103,8 @@ public final class RecordIndex {
       for (int row = (int) Math.min(rowGroup.keys().length, endRow - firstRow) - 1;
           row >= 0;
           row--) {
-        if (laterKeys.add(rowGroup.keys()[row] + getSpelling(rowGroup, row))
+        if (!rowGroup.erasedRows().get(row)
+            && laterKeys.add(rowGroup.keys()[row] + getSpelling(rowGroup, row))
             && !rowGroup.withdrawals().get(row)) {
           liveRows.set((int) firstRow + row);
         }
@@ -143,9 +148,15 @@ public final class RecordIndex {
   /** Reads those of the given rows that are not indexed yet. */
   public void indexRows(long firstRow, long endRow) {
     log.listRowGroups(firstRow, endRow)
-        .filter(rowGroup -> !rowGroupsByFirstRow.containsKey(rowGroup.getFirstRow()))
+        .filter(this::needsIndexing)
         .gather(Gatherers.mapConcurrent(threadCount, this::indexRowGroup))
         .forEach(rowGroup -> rowGroupsByFirstRow.put(rowGroup.reference().getFirstRow(), rowGroup));
+  }
+
+  private boolean needsIndexing(RowGroupReference rowGroup) {
+    IndexedRowGroup indexed = rowGroupsByFirstRow.get(rowGroup.getFirstRow());
+    return indexed == null
+        || indexed.erasedRows().cardinality() < log.getErasedRows().countRows(rowGroup);
   }
 
   /** Returns the record key of each row of {@code rowGroup}. */
@@ -178,9 +189,12 @@ public final class RecordIndex {
     String[] recordIds = rowGroup.readTexts(Header.RECORD_ID);
     long[] keys = new long[recordIds.length];
     boolean isSorted = keys.length > 0;
+    var erasedRows = new BitSet();
     for (int row = 0; row < keys.length; row++) {
-      keys[row] = computeKey.applyAsLong(recordIds[row]);
-      isSorted &= row == 0 || keys[row - 1] <= keys[row];
+      long previousKey = row == 0 ? Long.MIN_VALUE : keys[row - 1];
+      erasedRows.set(row, recordIds[row].isEmpty());
+      keys[row] = erasedRows.get(row) ? previousKey : computeKey.applyAsLong(recordIds[row]);
+      isSorted &= previousKey <= keys[row];
     }
     return new IndexedRowGroup(
         reference,
@@ -188,6 +202,7 @@ public final class RecordIndex {
         readFlags(rowGroup, RowGroup.DELETED),
         readFlags(rowGroup, RowGroup.AGE_CORRECTION),
         findSpellings(recordIds),
+        erasedRows,
         isSorted);
   }
 

@@ -7,11 +7,14 @@ import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * Consecutive rows of a batch. Stored as the row count, then the size and the Zstandard frame of
@@ -35,10 +38,21 @@ public final class RowGroup {
   /** Separates the codes in the text of a codes cell. */
   public static final char CODE_SEPARATOR = '|';
 
+  private static final int SUMMARY_BYTES = 2 * Long.BYTES;
+
   private final int rowCount;
+  private final BitSet erasedRows;
+  private final Predicate<String> isTextColumn;
   private final Map<String, byte[]> compressedColumns = new HashMap<>();
 
-  RowGroup(List<String> columnNames, ByteBuffer bytes) {
+  /** Each of {@code erasedRows} reads as a withdrawal with an empty {@code record_id}. */
+  RowGroup(
+      List<String> columnNames,
+      ByteBuffer bytes,
+      BitSet erasedRows,
+      Predicate<String> isTextColumn) {
+    this.erasedRows = erasedRows;
+    this.isTextColumn = isTextColumn;
     rowCount = bytes.getInt();
     for (String name : columnNames) {
       byte[] column = new byte[bytes.getInt()];
@@ -106,9 +120,43 @@ public final class RowGroup {
   /** Returns a column as {@link CellBuffer} encodes it; empty cells if the batch lacks it. */
   public byte[] readEncodedCells(String name) {
     byte[] compressed = compressedColumns.get(name);
-    return compressed == null
-        ? new byte[rowCount]
-        : Zstd.decompress(compressed, Math.toIntExact(Zstd.getFrameContentSize(compressed)));
+    byte[] cells =
+        compressed == null
+            ? new byte[rowCount]
+            : Zstd.decompress(compressed, Math.toIntExact(Zstd.getFrameContentSize(compressed)));
+    return erasedRows.isEmpty() ? cells : blankCells(name, cells);
+  }
+
+  private byte[] blankCells(String name, byte[] cells) {
+    if (name.equals(IDENTITY_SUMMARY)) {
+      erasedRows.stream()
+          .forEach(
+              row -> Arrays.fill(cells, row * SUMMARY_BYTES, (row + 1) * SUMMARY_BYTES, (byte) 0));
+      return cells;
+    }
+    boolean isText = isTextColumn.test(name);
+    var blanked = new CellBuffer(cells.length);
+    for (int row = 0, start = 0; row < rowCount; row++) {
+      int end = CellBuffer.skipCell(cells, start, isText);
+      if (erasedRows.get(row)) {
+        blanked.addValue(name.equals(DELETED) ? 1 : NULL);
+      } else {
+        blanked.addEncoded(cells, start, end);
+      }
+      start = end;
+    }
+    return blanked.toByteArray();
+  }
+
+  /** Returns the stored form of these columns, in which the erased rows are blank. */
+  byte[] encodeColumns(List<String> names) {
+    List<CellBuffer> columns = new ArrayList<>();
+    for (String name : names) {
+      byte[] cells = readEncodedCells(name);
+      columns.add(new CellBuffer(cells.length));
+      columns.getLast().addEncoded(cells, 0, cells.length);
+    }
+    return encodeRowGroup(rowCount, columns);
   }
 
   /** Returns both words of each row's {@link #IDENTITY_SUMMARY}, which the batch must have. */

@@ -2,6 +2,8 @@ package org.ruvale.site.segment;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -11,13 +13,18 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.schema.DataDictionary.Column;
+import org.ruvale.query.schema.DataDictionary.Kind;
+import org.ruvale.site.input.Header;
 import org.ruvale.storage.CorruptFileException;
 import org.ruvale.storage.FileFormat;
 import org.ruvale.storage.MappedFile;
@@ -39,6 +46,8 @@ public final class Segment {
   private final Frame footer;
   private final Schema schema;
   private final Set<Long> sharedIdentities;
+  private final SegmentFooter.@Nullable Erased erased;
+  private final @Nullable HashCode fileDigest;
 
   /**
    * The location of a frame.
@@ -47,7 +56,15 @@ public final class Segment {
    */
   public record Frame(long offset, int size, int checksum, long firstRow, int rowCount) {}
 
-  private record Schema(List<String> columnNames, List<Column> clinicalColumns) {}
+  private record Schema(List<String> columnNames, List<Column> clinicalColumns) {
+    /** An undeclared clinical column has only empty cells, which are equal in both kinds. */
+    boolean isTextColumn(String name) {
+      return name.equals(Header.RECORD_ID)
+          || name.startsWith(RowGroup.getIdentifierColumn(""))
+          || clinicalColumns.stream()
+              .anyMatch(column -> column.name().equals(name) && column.kind() == Kind.CODES);
+    }
+  }
 
   /** Indexes {@code file}, which is stored at {@code path} and may be closed afterwards. */
   public Segment(Path path, MappedFile file) {
@@ -71,6 +88,8 @@ public final class Segment {
             payload.asSlice(footer.offset()).toArray(ValueLayout.JAVA_BYTE), SegmentFooter.class);
     schema = SCHEMAS.intern(new Schema(parsed.columnNames(), parsed.clinicalColumns()));
     sharedIdentities = Set.copyOf(Objects.requireNonNullElse(parsed.sharedIdentities(), List.of()));
+    erased = parsed.erased();
+    fileDigest = file.getFile().digest();
   }
 
   private Segment(long rowCount) {
@@ -83,6 +102,8 @@ public final class Segment {
     footer = new Frame(0, 0, 0, rowCount, 0);
     schema = new Schema(List.of(), List.of());
     sharedIdentities = Set.of();
+    erased = null;
+    fileDigest = null;
   }
 
   /** Returns the segment of a discarded batch. It needs no file, and all its cells are empty. */
@@ -116,11 +137,60 @@ public final class Segment {
     return schema.clinicalColumns();
   }
 
+  /** Returns whether this is the index of {@code file}, and not of another version of it. */
+  public boolean isIndexOf(MappedFile file) {
+    return file.getFile().digest().equals(fileDigest);
+  }
+
+  /** Returns whether {@link #writeErased} has made this file from the segment {@code name}. */
+  public boolean isErasedFrom(String name) {
+    return erased != null && erased.segmentName().equals(name);
+  }
+
+  /** Returns the number of rows that are blank in the file. */
+  public int getErasedRowCount() {
+    return erased == null ? 0 : erased.rowCount();
+  }
+
   public RowGroup readRowGroup(Frame frame) throws IOException {
+    return readRowGroup(frame.firstRow(), new BitSet());
+  }
+
+  /** Reads the row group from {@code firstRow} on, with the batch's {@code erasedRows} blank. */
+  public RowGroup readRowGroup(long firstRow, BitSet erasedRows) throws IOException {
+    Frame frame =
+        rowGroups.get(
+            Collections.binarySearch(Lists.transform(rowGroups, Frame::firstRow), firstRow));
     return new RowGroup(
         schema.columnNames(),
-        ByteBuffer.wrap(
-            path == null ? Ints.toByteArray(frame.rowCount()) : readFrame(path, frame)));
+        ByteBuffer.wrap(path == null ? Ints.toByteArray(frame.rowCount()) : readFrame(path, frame)),
+        erasedRows.get((int) firstRow, (int) firstRow + frame.rowCount()),
+        schema::isTextColumn);
+  }
+
+  /**
+   * Writes the payload of this segment, whose name is {@code name}, with {@code erasedRows} blank.
+   */
+  public void writeErased(OutputStream output, String name, BitSet erasedRows) throws IOException {
+    List<String> columnNames =
+        Stream.concat(schema.columnNames().stream(), Stream.of(RowGroup.DELETED))
+            .distinct()
+            .toList();
+    for (Frame frame : rowGroups) {
+      writeRowGroup(output, readRowGroup(frame.firstRow(), erasedRows).encodeColumns(columnNames));
+    }
+    SegmentFooter parsed =
+        JSON.readValue(readFrame(Objects.requireNonNull(path), footer), SegmentFooter.class);
+    writeFooter(
+        output,
+        new SegmentFooter(
+            columnNames,
+            parsed.clinicalColumns(),
+            parsed.quality(),
+            parsed.changes(),
+            parsed.sharedIdentities(),
+            parsed.erasureCount(),
+            new SegmentFooter.Erased(name, erasedRows.cardinality())));
   }
 
   public BatchSummary readSummary() throws IOException {

@@ -13,10 +13,18 @@ import org.ruvale.query.schema.DataDictionary.Column;
  * @param changes null in version 1
  * @param sharedIdentities the ascending keys of the names and birth dates that the encoder does not
  *     get in this batch; absent if there are none
+ * @param erasureCount the site's erasures before this batch, if any. Rows that are sent again after
+ *     their erasure therefore get a segment of another name
+ * @param erased present once the file has been rewritten with blank rows
  */
 public record SegmentFooter(
     List<String> columnNames,
     List<Column> clinicalColumns,
     QualitySummary quality,
     @Nullable RowChanges changes,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Long> sharedIdentities) {}
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Long> sharedIdentities,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer erasureCount,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Erased erased) {
+  /** Identifies a rewritten file, whose digest is no longer that of its batch. */
+  public record Erased(String segmentName, int rowCount) {}
+}

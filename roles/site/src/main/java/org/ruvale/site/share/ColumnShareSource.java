@@ -92,7 +92,10 @@ public final class ColumnShareSource {
     // Only the first operator to ask for a chunk evaluates it.
     Supplier<ExpressionCircuit> circuit =
         Suppliers.memoize(() -> ExpressionCircuit.compile(List.of(column.expression())));
-    HashCode columnDigest = Hashing.sha256().hashString(committee + column.text(), UTF_8);
+    // An erasure changes every chunk's id, so that no operator learns which columns it has changed.
+    HashCode columnDigest =
+        Hashing.sha256()
+            .hashString(snapshot.erasedRowCount() + " " + committee + column.text(), UTF_8);
     ColumnSharing.ShareRole role =
         ColumnSharing.getRole(column.text(), column.getWidth(), committee.indexOf(operator));
     int endChunk = Math.max(firstChunk, ColumnSharing.getChunkCount(watermark));

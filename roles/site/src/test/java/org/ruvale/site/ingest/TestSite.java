@@ -101,7 +101,8 @@ public final class TestSite {
 
   BatchSummary ingestStream(InputStream body, InputFormat format)
       throws IOException, InterruptedException {
-    try (UploadReader.Upload upload = reader.readUpload(body, format, rejectedRows)) {
+    try (UploadReader.Upload upload =
+        reader.readUpload(body, new UploadOptions(format, rejectedRows, null))) {
       recordLimit.checkRows(upload.batch().rows(), log.getRowCount());
       paddedIds.checkRows(upload.batch().rows(), log.getRowCount());
       ChangeSet changes = findChanges(upload.batch());

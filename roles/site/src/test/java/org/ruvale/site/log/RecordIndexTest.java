@@ -22,7 +22,8 @@ class RecordIndexTest {
         Arrays.sort(keys);
       }
       var group =
-          new IndexedRowGroup(null, keys, new BitSet(), new BitSet(), new BitSet(), isSorted);
+          new IndexedRowGroup(
+              null, keys, new BitSet(), new BitSet(), new BitSet(), new BitSet(), isSorted);
 
       assertThat(group.findRows(fileKeys).stream().toArray())
           .isEqualTo(

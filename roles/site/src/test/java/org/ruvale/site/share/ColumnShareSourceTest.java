@@ -188,7 +188,7 @@ class ColumnShareSourceTest {
 
   private ColumnStore.Snapshot loadColumns(IntUnaryOperator costs, int... batchEnds)
       throws Exception {
-    ColumnStore store = new ColumnStore(DataDictionary.DEFAULT, 0, 0);
+    ColumnStore store = new ColumnStore(DataDictionary.DEFAULT, 0, 0, 0);
     for (int batchEnd : batchEnds) {
       // The first batch shows the order of the ids, and the second one gives them their costs.
       int firstRow = (int) store.getRowCount();
