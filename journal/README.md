@@ -88,6 +88,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Overload and slow links](decisions/overload.md)
 - [Growth by machines](decisions/growth.md)
 - [One order for all waits](decisions/one-queue.md)
+- [Any three of four operators](decisions/committees.md)
 - [Tasks with two homes](decisions/task-scheduling.md)
 - [Layouts: immutable segments with tombstones](decisions/layouts.md)
 - [Share caches](decisions/share-caches.md)

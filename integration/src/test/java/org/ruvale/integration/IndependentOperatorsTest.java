@@ -1,5 +1,7 @@
 package org.ruvale.integration;
 
+import tools.jackson.databind.node.ObjectNode;
+import org.ruvale.config.ConfigFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.CommandResult.runCommand;
 import static org.ruvale.integration.CommandResult.runSuccessfully;
@@ -36,9 +38,11 @@ class IndependentOperatorsTest {
       "{variables: {seen: {aggregate: exists}}, cohort: seen, measure: {type: count}, epsilon: 1000}";
 
   private static final String NOISY_QUERY =
-      "{variables: {visits: {aggregate: count}}, measure: {type: mean, value: visits * 1000, min: 0, max: 3000}, epsilon: 50}";
+      "{variables: {visits: {aggregate: count, where: \"record_type = 'outpatient'\"}}, measure: {type: mean, value: visits * 1000, min: 0, max: 3000}, epsilon: 50}";
 
-  @TempDir Path root;
+  private static final List<String> REGISTRY_REPLICAS = List.of("registry-site-1", "registry-site-2");
+
+@TempDir Path root;
   private final Map<String, Path> nodeDirectories = new LinkedHashMap<>();
   private final Map<String, Process> processes = new LinkedHashMap<>();
   private final Map<String, List<Object>> pendingCommands = new LinkedHashMap<>();
@@ -108,6 +112,12 @@ class IndependentOperatorsTest {
     pendingCommands.get("registry").add("--allow-two-replicas");
     addNodes("north", "aggregator", 1);
     admitAddedNodes();
+    for (String replica : REGISTRY_REPLICAS) {
+      Path file = nodeDirectories.get(replica).resolve("node.yaml");
+      ObjectNode config = ConfigFiles.parseTree(Files.readString(file)).asObject();
+      config.withObjectProperty("settings").put("standby_shares", true);
+      ConfigFiles.write(file, config);
+    }
     distributeNetworkAndStartNodes();
     setZeroMixDelay("clinic");
     ingestPatients("registry", 20, 45);
@@ -161,10 +171,17 @@ class IndependentOperatorsTest {
     distributeNetworkAndStartNodes();
     assertThat(runNoisyQuery(admin, "admitted")).isEqualTo(expectedCells);
 
+    NodeDescriptor east = NetworkConfig.read(authority.resolve("network.yaml")).getNode("east-aggregator-1");
+    TestCluster.waitUntil("the new operator has the registry's standby shares", Duration.ofMinutes(1),
+        () -> NodeMonitor.fetchHealth(east).orElseThrow().findPath("standby_rows").path("registry").asLong(0) == 25);
     runSuccessfully("network", "retire-operator", "--authority", authority, "north");
-    processes.remove("south-aggregator-1").destroyForcibly().waitFor();
+    // The restarted worker has no cached shares, so the last query needs the standby shares.
+processes.remove("south-aggregator-1").destroyForcibly().waitFor();
     distributeNetworkAndStartNodes();
     assertThat(fetchStates()).doesNotContainKey("north-aggregator-1");
+    for (String replica : REGISTRY_REPLICAS) {
+      processes.remove(replica).destroyForcibly().waitFor();
+    }
     assertThat(runNoisyQuery(admin, "retired")).isEqualTo(expectedCells);
   }
 

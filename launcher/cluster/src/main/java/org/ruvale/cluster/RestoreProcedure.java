@@ -69,23 +69,11 @@ public record RestoreProcedure(AdminClient admin) {
             .addAllConfirmedWorkers(confirmedWorkers)
             .build();
     NetworkConfig network = admin.getNetwork();
-    // A worker that was removed since the backup has taken its journal with it.
-    Map<String, String> operatorsByWorker = new HashMap<>(restore.getOperatorsByWorkerMap());
-    network
-        .getNodes(Role.AGGREGATOR)
-        .forEach(worker -> operatorsByWorker.put(worker.name(), worker.organization()));
-    Map<Boolean, List<String>> operatorsByCompleteness =
-        network.aggregatorOperators().stream()
-            .filter(operatorsByWorker::containsValue)
-            .collect(
-                Collectors.partitioningBy(operator ->
-                    Maps.filterValues(operatorsByWorker, operator::equals).keySet().stream()
-                        .allMatch(worker -> Restores.isJournalComplete(restore, worker))));
-    return new Progress(
+    LedgerCoverage coverage = LedgerCoverage.create(restore, network);
+return new Progress(
         Ascii.toLowerCase(restore.getPhase().name()),
         listAwaitedNodes(restore),
-        operatorsByCompleteness.getOrDefault(true, List.of()),
-        operatorsByCompleteness.getOrDefault(false, List.of()),
+        coverage.completeOperators(), coverage.incompleteOperators(),
         restore.getCompleteNodesList().stream()
             .filter(node ->
                 network.findNode(node).filter(found -> found.role() == Role.AGGREGATOR).isPresent())
@@ -128,7 +116,7 @@ public record RestoreProcedure(AdminClient admin) {
               .formatted(String.join(", ", readProgress().awaitedNodes())));
     }
     Progress progress = readProgress(confirmedWorkers);
-    boolean mayLackDebits = progress.incompleteOperators().size() >= Committee.SIZE;
+    boolean mayLackDebits = new LedgerCoverage(progress.completeOperators(), progress.incompleteOperators()).mayLackDebits();
     if (mayLackDebits && !mayExhaustBudgets && !progress.phase().equals("finished")) {
       throw new IOException(
           "debits may be missing, because each operator of a committee has a worker that is skipped or removed, or whose journal is corrupt, ends early or is not proven to start before the backup. "
