@@ -48,6 +48,13 @@ class CommitteeFailoverTest {
     cluster.admin.waitUntilPublished(Duration.ofMinutes(3));
     expectedCells = runQuery(createProject());
     assertThat(expectedCells.findValues("mean")).anyMatch(JsonNode::isNumber);
+    TestCluster.waitUntil(
+        "the three spare committees have cached the reused columns",
+        Duration.ofMinutes(1),
+        () -> {
+          assertThat(runQuery(createProject())).isEqualTo(expectedCells);
+          return cluster.sumMetric(Role.GATEWAY, "ruvale_gateway_spare_fills") >= 3;
+        });
   }
 
   @AfterAll

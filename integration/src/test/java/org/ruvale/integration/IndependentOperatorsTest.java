@@ -1,7 +1,5 @@
 package org.ruvale.integration;
 
-import tools.jackson.databind.node.ObjectNode;
-import org.ruvale.config.ConfigFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.CommandResult.runCommand;
 import static org.ruvale.integration.CommandResult.runSuccessfully;
@@ -25,9 +23,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.PortAllocator;
+import org.ruvale.config.ConfigFiles;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Follows docs/guides/operators.md: each organization has its own directory and shares no secret.
@@ -40,9 +40,10 @@ class IndependentOperatorsTest {
   private static final String NOISY_QUERY =
       "{variables: {visits: {aggregate: count, where: \"record_type = 'outpatient'\"}}, measure: {type: mean, value: visits * 1000, min: 0, max: 3000}, epsilon: 50}";
 
-  private static final List<String> REGISTRY_REPLICAS = List.of("registry-site-1", "registry-site-2");
+  private static final List<String> REGISTRY_REPLICAS =
+      List.of("registry-site-1", "registry-site-2");
 
-@TempDir Path root;
+  @TempDir Path root;
   private final Map<String, Path> nodeDirectories = new LinkedHashMap<>();
   private final Map<String, Process> processes = new LinkedHashMap<>();
   private final Map<String, List<Object>> pendingCommands = new LinkedHashMap<>();
@@ -171,12 +172,21 @@ class IndependentOperatorsTest {
     distributeNetworkAndStartNodes();
     assertThat(runNoisyQuery(admin, "admitted")).isEqualTo(expectedCells);
 
-    NodeDescriptor east = NetworkConfig.read(authority.resolve("network.yaml")).getNode("east-aggregator-1");
-    TestCluster.waitUntil("the new operator has the registry's standby shares", Duration.ofMinutes(1),
-        () -> NodeMonitor.fetchHealth(east).orElseThrow().findPath("standby_rows").path("registry").asLong(0) == 25);
+    NodeDescriptor east =
+        NetworkConfig.read(authority.resolve("network.yaml")).getNode("east-aggregator-1");
+    TestCluster.waitUntil(
+        "the new operator has the registry's standby shares",
+        Duration.ofMinutes(1),
+        () ->
+            NodeMonitor.fetchHealth(east)
+                    .orElseThrow()
+                    .findPath("standby_rows")
+                    .path("registry")
+                    .asLong(0)
+                == 25);
     runSuccessfully("network", "retire-operator", "--authority", authority, "north");
     // The restarted worker has no cached shares, so the last query needs the standby shares.
-processes.remove("south-aggregator-1").destroyForcibly().waitFor();
+    processes.remove("south-aggregator-1").destroyForcibly().waitFor();
     distributeNetworkAndStartNodes();
     assertThat(fetchStates()).doesNotContainKey("north-aggregator-1");
     for (String replica : REGISTRY_REPLICAS) {

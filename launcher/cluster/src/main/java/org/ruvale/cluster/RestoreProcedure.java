@@ -1,20 +1,17 @@
 package org.ruvale.cluster;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.ruvale.cluster.provision.NodeDirectory;
-import org.ruvale.config.Committee;
 import org.ruvale.config.ConfigException;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeConfig;
@@ -70,10 +67,11 @@ public record RestoreProcedure(AdminClient admin) {
             .build();
     NetworkConfig network = admin.getNetwork();
     LedgerCoverage coverage = LedgerCoverage.create(restore, network);
-return new Progress(
+    return new Progress(
         Ascii.toLowerCase(restore.getPhase().name()),
         listAwaitedNodes(restore),
-        coverage.completeOperators(), coverage.incompleteOperators(),
+        coverage.completeOperators(),
+        coverage.incompleteOperators(),
         restore.getCompleteNodesList().stream()
             .filter(node ->
                 network.findNode(node).filter(found -> found.role() == Role.AGGREGATOR).isPresent())
@@ -116,7 +114,9 @@ return new Progress(
               .formatted(String.join(", ", readProgress().awaitedNodes())));
     }
     Progress progress = readProgress(confirmedWorkers);
-    boolean mayLackDebits = new LedgerCoverage(progress.completeOperators(), progress.incompleteOperators()).mayLackDebits();
+    boolean mayLackDebits =
+        new LedgerCoverage(progress.completeOperators(), progress.incompleteOperators())
+            .mayLackDebits();
     if (mayLackDebits && !mayExhaustBudgets && !progress.phase().equals("finished")) {
       throw new IOException(
           "debits may be missing, because each operator of a committee has a worker that is skipped or removed, or whose journal is corrupt, ends early or is not proven to start before the backup. "

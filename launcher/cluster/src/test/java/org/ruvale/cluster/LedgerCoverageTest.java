@@ -30,20 +30,28 @@ class LedgerCoverageTest {
     "4, d-1 d-2, before the backup, false",
     "4, d-1, before the backup, true"
   })
-  void needsACompleteOperatorInEveryCommitteeSinceTheBackup(int operatorCount, String completeWorkers, String retirement, boolean mayLackDebits) throws IOException {
-    var options = new ClusterOptions().setSites(List.of("north")).setAggregatorOperatorCount(operatorCount);
+  void needsACompleteOperatorInEveryCommitteeSinceTheBackup(
+      int operatorCount, String completeWorkers, String retirement, boolean mayLackDebits)
+      throws IOException {
+    var options =
+        new ClusterOptions().setSites(List.of("north")).setAggregatorOperatorCount(operatorCount);
     NetworkConfig network = LocalCluster.initialize(directory, options).getNetwork();
     var restore = ControlRestore.newBuilder().setBackupIndex(10);
     for (String suffix : completeWorkers.split(" ", -1)) {
-      restore.addConfirmedWorkers("aggregator-" + suffix).putJournalOrigins("aggregator-" + suffix, ControlPosition.getDefaultInstance());
+      restore
+          .addConfirmedWorkers("aggregator-" + suffix)
+          .putJournalOrigins("aggregator-" + suffix, ControlPosition.getDefaultInstance());
     }
     if (retirement.equals("after the backup")) {
-      network.getNodes(Role.AGGREGATOR).forEach(worker -> restore.putOperatorsByWorker(worker.name(), worker.organization()));
+      network
+          .getNodes(Role.AGGREGATOR)
+          .forEach(worker -> restore.putOperatorsByWorker(worker.name(), worker.organization()));
     }
     var editor = new NetworkEditor(network);
     if (!retirement.equals("never")) {
       editor.retireOperator("aggregator-a");
     }
-    assertThat(LedgerCoverage.create(restore.build(), editor.build()).mayLackDebits()).isEqualTo(mayLackDebits);
+    assertThat(LedgerCoverage.create(restore.build(), editor.build()).mayLackDebits())
+        .isEqualTo(mayLackDebits);
   }
 }

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.ruvale.engine.column.Column;
 import org.ruvale.engine.column.ColumnAdmission;
 import org.ruvale.engine.layout.Slice;
+import org.ruvale.wire.AggregatorEvaluateRequest;
 
 /**
  * The leader's choice of what its triple caches. A slice's derivation costs about as much as one
@@ -31,10 +32,13 @@ public final class CachePolicy {
 
   /** Records a query's columns, and returns the indexes of those whose new shares are cached. */
   List<Integer> admitColumns(LeasedChunks leased) {
+    AggregatorEvaluateRequest request = leased.query().request();
     List<Column> columns = leased.columns();
     return IntStream.range(0, columns.size())
         .filter(index ->
-            admission.admitColumn(columns.get(index), leased.query().request().getAttemptId()))
+            LoadedQuery.isCacheFill(request)
+                ? columns.get(index).isWide()
+                : admission.admitColumn(columns.get(index), request.getAttemptId()))
         .boxed()
         .toList();
   }

@@ -99,6 +99,10 @@ final class LeaseSession {
         new SelectionStage(leased, plan, admission, runner).selectPersons(fetched, timer);
     admission.releaseColumns();
     timer.endPhase("select");
+    if (LoadedQuery.isCacheFill(query.request())) {
+      worker.load().recordEvaluation();
+      sendEvent(AggregatorEvent.newBuilder().setCached(true));
+    }
 
     ControlQuery entry = admission.awaitOtherLeases(debit, () -> true);
     timer.endPhase("debit");

@@ -16,6 +16,7 @@ import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.engine.column.Column;
 import org.ruvale.engine.schedule.QueryAge;
+import org.ruvale.node.CommitteeTerms;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.wire.AggregatorEvaluateRequest;
@@ -87,6 +88,11 @@ public record LoadedQuery(
         Hashing.sha256()
             .hashBytes(Bytes.concat(digest.toByteArray(), context, command.toByteArray()))
             .asBytes());
+  }
+
+  /** Returns whether the attempt only fills the slice caches of a spare committee. */
+  public static boolean isCacheFill(AggregatorEvaluateRequest request) {
+    return request.getCommittee().getTerm() == CommitteeTerms.SPARE;
   }
 
   boolean hasFits() {

@@ -17,6 +17,7 @@ import org.ruvale.engine.harness.SimulatedAttempt;
 import org.ruvale.engine.harness.SimulatedAttempt.Part;
 import org.ruvale.engine.harness.SimulatedCluster;
 import org.ruvale.engine.harness.SimulatedNetwork.Path;
+import org.ruvale.node.CommitteeTerms;
 import org.ruvale.wire.AggregatorCommittee;
 import org.ruvale.wire.AggregatorEvaluateRequest;
 import org.ruvale.wire.AggregatorEvent;
@@ -108,6 +109,25 @@ class CommitteeTest {
     }
     assertThat(replicatedBytes[1]).isPositive().isEqualTo(replicatedBytes[0]);
     assertThat(replicatedBytes).endsWith(0, 0);
+  }
+
+  @Test
+  void leaseOfASpareCommitteeCachesTheWideColumnsWithoutADebit() {
+    Committee spare = committees.getLast();
+    var request = createRequest(COMPACTED_RATE, spare);
+    request.getCommitteeBuilder().setTerm(CommitteeTerms.SPARE);
+    try (SimulatedAttempt attempt = cluster.startAttempt(request)) {
+      for (Part lease : attempt.grantLeases(listTriples(spare))) {
+        assertThat(attempt.awaitOutcome(lease)).allMatch(AggregatorEvent::hasCached);
+      }
+      attempt.cancel();
+    }
+    assertThat(cluster.sumCounters("ruvale.aggregator.chunks")).isZero();
+    double coldBytes = cluster.sumCounters("ruvale.aggregator.replicated.bytes");
+    long[] output = runQuery(COMPACTED_RATE, spare);
+    assertThat(cluster.sumCounters("ruvale.aggregator.replicated.bytes") - coldBytes)
+        .isLessThan(coldBytes / 4);
+    assertThat(output).isEqualTo(runQuery(COMPACTED_RATE, committees.getFirst()));
   }
 
   @Test

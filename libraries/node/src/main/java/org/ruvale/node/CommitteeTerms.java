@@ -13,6 +13,9 @@ public final class CommitteeTerms {
   /** The term of a committee that only one query tries. */
   public static final long TRIAL = -1;
 
+  /** The term of an attempt that only fills the caches of a spare committee. */
+  public static final long SPARE = -2;
+
   public static final Comparator<AggregatorCommittee> ORDER =
       Comparator.comparingLong(AggregatorCommittee::getTerm)
           .thenComparing(committee -> committee.getOperatorsList().toString());

@@ -18,7 +18,7 @@ public final class ColumnSharing {
   public static final int CHUNK_ROWS = 1 << 16;
 
   /** The width of filters and small categories, which are most of the uncached columns. */
-  public static final int MAX_NARROW_PLANE_COUNT = 4;
+  private static final int MAX_NARROW_PLANE_COUNT = 4;
 
   private static final int OPERATOR_COUNT = 3;
 

@@ -150,6 +150,10 @@ final class NoiseKeyStore {
   }
 
   private void unwrapSecrets(AggregatorNoiseKeys register) {
+    if (register.getFormatVersion() > FORMAT_VERSION) {
+      throw new ConfigException(
+          "the noise keys have the unknown format_version " + register.getFormatVersion());
+    }
     for (WrappedKey key : register.getKeysList()) {
       if (key.getOperator().equals(operator)) {
         secretsByName.computeIfAbsent(

@@ -29,6 +29,6 @@ public record Column(RecordExpression expression, HashCode digest, int absentPar
 
   /** Returns whether the column is cached at its first use. */
   public boolean isWide() {
-    return getPlaneCount() > ColumnSharing.MAX_NARROW_PLANE_COUNT;
+    return expression.isWide();
   }
 }

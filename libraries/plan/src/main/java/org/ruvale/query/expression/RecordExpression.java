@@ -21,6 +21,8 @@ import org.ruvale.query.schema.DataDictionary;
  *     {@code #n} for the n-th node; the last node is the result
  */
 public record RecordExpression(Expression expression, String text) {
+  private static final int MAX_NARROW_WIDTH = 4;
+
   public static final int MAX_NODE_COUNT = 4_000;
   public static final int MAX_TEXT_LENGTH = 512 * 1024;
   private static final String VERSION = "v1";
@@ -67,6 +69,11 @@ public record RecordExpression(Expression expression, String text) {
 
   public int getWidth() {
     return getRange().getWidth();
+  }
+
+  /** Returns whether it is wider than a filter or a small category, and so likely to be reused. */
+  public boolean isWide() {
+    return getWidth() > MAX_NARROW_WIDTH;
   }
 
   /** Returns the leaves that the site's column store must supply. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.ruvale.aggregator.column.ShareCall.ColumnRange;
+import org.ruvale.engine.LoadedQuery;
 import org.ruvale.engine.column.Column;
 import org.ruvale.engine.column.ColumnAdmission;
 import org.ruvale.node.NodeContext;
@@ -54,6 +55,7 @@ public final class RowShareStore implements AutoCloseable {
   public List<CompletableFuture<SiteContribution>> requestContributions(ShareRequest request) {
     List<Column> admittedColumns =
         request.columns().stream()
+            .filter(_ -> !LoadedQuery.isCacheFill(request.query()))
             .filter(column -> admission.admitColumn(column, request.query().getAttemptId()))
             .toList();
     List<SiteFetch> fetches =

@@ -35,6 +35,9 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
   /** The exact count would show gateways the effect of single batches on linkage. */
   private static final long SLOT_COUNT_STEP = 16_000_000;
 
+  /** The standard load's working set, and the wide columns of two more committees. */
+  private static final long SPARE_CACHE_BYTES_PER_SLOT = 90;
+
   private final Worker worker;
   private final QueryLoader queryLoader;
   private final RowSources rowSources;
@@ -135,6 +138,9 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
             SLOT_COUNT_STEP
                 * Math.ceilDiv(queryLoader.layouts().countLatestSlots(), SLOT_COUNT_STEP))
         .setCold(isCold())
+        .setHasSpareCache(
+            worker.sliceCache().getMaxBytes()
+                >= SPARE_CACHE_BYTES_PER_SLOT * queryLoader.layouts().countIndexedSlots())
         .addAllStandbySites(rowSources.listStandbySites())
         .setCommittee(committees.getLatest())
         .build();

@@ -218,20 +218,25 @@ class ControlStateTest {
   }
 
   @Test
-void onlyAggregatorsReadAndWriteTheWrappedNoiseKeys() {
- String key = "aggregators/noise-keys";
- var write = ControlWriteRegisters.newBuilder().addWrites(ControlRegister.newBuilder().setKey(key));
- driver.writeRegister(key, 0, VALUE);
- for (Role role : Role.values()) {
-   Principal caller = new Principal("node", role, "aggregators");
-   assertThat(List.of(
-     Permissions.isAllowed(caller, createRequest().setWriteRegisters(write).build()),
-     Permissions.isAllowed(caller, createRequest().setGetRegister(key).build()),
-     readVisibleState(role).findRegister(key).isPresent())).as(role.getLabel()).containsOnly(role == Role.AGGREGATOR);
- }
-}
+  void onlyAggregatorsReadAndWriteTheWrappedNoiseKeys() {
+    String key = "aggregators/noise-keys";
+    var write =
+        ControlWriteRegisters.newBuilder().addWrites(ControlRegister.newBuilder().setKey(key));
+    driver.writeRegister(key, 0, VALUE);
+    for (Role role : Role.values()) {
+      Principal caller = new Principal("node", role, "aggregators");
+      assertThat(
+              List.of(
+                  Permissions.isAllowed(caller, createRequest().setWriteRegisters(write).build()),
+                  Permissions.isAllowed(caller, createRequest().setGetRegister(key).build()),
+                  readVisibleState(role).findRegister(key).isPresent()))
+          .as(role.getLabel())
+          .containsOnly(role == Role.AGGREGATOR);
+    }
+  }
 
-@Test void eachRoleSeesOnlyItsPartOfTheState() {
+  @Test
+  void eachRoleSeesOnlyItsPartOfTheState() {
     driver.commitBatch("a", 0, "one");
     driver.commitBatch("b", 0, "one");
     driver.publishEpoch(driver.acquireLease("shuffler-1"), 1, Map.of("a", 1, "b", 1));

@@ -29,6 +29,7 @@ import org.ruvale.node.Failpoints;
 import org.ruvale.node.NodeContext;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.InvalidQueryException;
+import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.trace.Trace;
 import org.ruvale.wire.ControlAttempt;
 import org.ruvale.wire.ControlError;
@@ -230,6 +231,10 @@ public final class QueryRunner {
         AdmittedPlans.fromQuery(query),
         EpochNumber.fromQuery(query),
         getWeight(compiled),
+        compiled.plan().columns().stream()
+            .filter(RecordExpression::isWide)
+            .map(RecordExpression::text)
+            .toList(),
         Instant.ofEpochMilli(query.getSubmittedAtMillis()),
         context.clock().instant().plus(timeout),
         query.getAdoptionCount(),

@@ -163,6 +163,11 @@ final class Attempt {
     }
   }
 
+  /** Returns the calls, for a caller that sends its own leases instead of calling {@link #run}. */
+  WorkerCalls getCalls() {
+    return calls;
+  }
+
   /** Returns the triples that have had a lease. */
   List<Triple> listLeasedTriples() {
     return grants.stream().map(Grant::triple).distinct().toList();

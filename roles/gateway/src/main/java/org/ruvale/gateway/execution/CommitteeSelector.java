@@ -93,13 +93,22 @@ final class CommitteeSelector {
    */
   TripleSelector selectAlternative(Multiset<String> failuresByOperator) {
     TripleSelector selected = selectCommittee();
-    return monitor.getOperators().listCommittees().stream()
-        .filter(committee -> !committee.equals(selected.getCommittee()) && isAvailable(committee))
+    return listSpares().stream()
+        .map(TripleSelector::getCommittee)
         .min(
             Comparator.comparingInt(committee ->
                 committee.operators().stream().mapToInt(failuresByOperator::count).sum()))
         .map(committee -> new TripleSelector(monitor, committee, CommitteeTerms.TRIAL, shardCount))
         .orElse(selected);
+  }
+
+  /** Returns the available committees other than the current one. */
+  List<TripleSelector> listSpares() {
+    Committee serving = getSelector().getCommittee();
+    return monitor.getOperators().listCommittees().stream()
+        .filter(committee -> !committee.equals(serving) && isAvailable(committee))
+        .map(committee -> new TripleSelector(monitor, committee, CommitteeTerms.SPARE, shardCount))
+        .toList();
   }
 
   /** Switches to an alternative that has answered a query on which the current committee failed. */

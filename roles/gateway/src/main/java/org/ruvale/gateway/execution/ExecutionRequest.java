@@ -2,6 +2,7 @@ package org.ruvale.gateway.execution;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.ruvale.controlclient.EpochNumber;
 import org.ruvale.controlclient.QueryId;
 import org.ruvale.wire.AdmissionTicket;
@@ -13,6 +14,7 @@ import org.ruvale.wire.AggregatorAdmittedPlan;
  * @param queryId the identifier under which the ledger holds the query's reservation or debit
  * @param canonicalQuery the canonical query text, which every worker compiles for itself
  * @param weight the estimated cost for each record, at least 1
+ * @param wideColumns the texts of the columns that workers cache at their first use
  * @param submittedAt on control's clock, so that all gateways' queries have one order
  * @param deadline the time after which the query is refused instead of retried
  * @param adoptionCount the runs that gateways have started after the first
@@ -25,6 +27,7 @@ public record ExecutionRequest(
     AggregatorAdmittedPlan admittedPlan,
     EpochNumber epoch,
     long weight,
+    List<String> wideColumns,
     Instant submittedAt,
     Instant deadline,
     int adoptionCount,

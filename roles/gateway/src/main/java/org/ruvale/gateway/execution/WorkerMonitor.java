@@ -57,6 +57,8 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
     volatile boolean connected = true;
     volatile boolean ready;
     volatile boolean cold;
+    volatile boolean hasSpareCache;
+    final AtomicLong connectionCount = new AtomicLong();
     volatile long suspectedUntilNanos = ticker.read();
     volatile long suspicionNanos;
   }
@@ -133,6 +135,15 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
         .collect(Collectors.toSet());
   }
 
+  boolean hasSpareCache(NodeDescriptor worker) {
+    return getState(worker).hasSpareCache;
+  }
+
+  /** Returns a number that grows whenever the worker may have restarted. */
+  long countConnections(NodeDescriptor worker) {
+    return getState(worker).connectionCount.get();
+  }
+
   void addWeight(NodeDescriptor worker, long change) {
     getState(worker).localWeight.addAndGet(change);
   }
@@ -177,6 +188,7 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
         call.run(() -> readReports(worker, state));
       } catch (StatusRuntimeException e) {
         state.connected = false;
+        state.connectionCount.incrementAndGet();
         state.suspicionNanos = 0;
       }
       Uninterruptibles.sleepUninterruptibly(RECONNECT_DELAY);
@@ -193,6 +205,7 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
       state.otherWeight = Math.max(0, load.getWeight() - state.localWeight.get());
       state.ready = load.getReady();
       state.cold = load.getCold();
+      state.hasSpareCache = load.getHasSpareCache();
       state.slotCount = load.getSlotCount();
       state.standbySites = load.getStandbySitesList();
 

@@ -49,6 +49,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
   private final WorkerMonitor monitor;
   private final CommitteeSelector committees;
   private final WorkerWarmer warmer;
+  private final SpareCacheFiller filler;
   private final SiteOutages outages;
   private final QueryQueue queue;
   private final Attempt.Environment environment;
@@ -65,6 +66,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
         new Attempt.Environment(
             context, monitor, committees, new TripleLoads(monitor::getOtherCost));
     warmer = new WorkerWarmer(environment);
+    filler = new SpareCacheFiller(environment);
     queue = new QueryQueue(() -> committees.getSelector().countGroups(), ticker);
     context
         .metrics()
@@ -161,6 +163,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       try (entry) {
         result.complete(retryUntilDeadline());
         warmer.recordQuery(request);
+        filler.recordQuery(request);
       } catch (RuntimeException e) {
         result.completeExceptionally(e);
       }

@@ -10,7 +10,7 @@ class ExecutionRequestTest {
   @CsvSource({"0, 30", "1, 60", "3, 240", "6, 1920", "70, 1920"})
   void attemptTimeoutDoublesWithEachAdoption(int adoptionCount, long expectedMinutes) {
     var request =
-        new ExecutionRequest("p", null, "", null, null, 1, null, null, adoptionCount, null);
+        new ExecutionRequest("p", null, "", null, null, 1, null, null, null, adoptionCount, null);
 
     assertThat(request.computeAttemptTimeout()).hasMinutes(expectedMinutes);
   }
