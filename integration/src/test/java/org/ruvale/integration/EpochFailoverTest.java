@@ -1,4 +1,7 @@
 package org.ruvale.integration;
+import org.ruvale.verification.NodeConnection;
+import org.ruvale.shuffler.files.ShufflerFiles;
+import org.ruvale.wire.LayoutManifest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.PublishedPersons.readPersons;
@@ -55,6 +58,7 @@ class EpochFailoverTest {
             "epochs",
             TestCluster.createOptions()
                 .setExpectedPeople(1_000_000)
+.setOrganizationCount(Role.SHUFFLER, 2)
                 .setNodeCount(Role.AGGREGATOR, 1)
                 .setNodeCount(Role.GATEWAY, 1)
                 .setNetworkSetting(Role.SHUFFLER, "lease_seconds", 2)
@@ -336,6 +340,44 @@ class EpochFailoverTest {
       cluster.startNodes(replicas.toArray(String[]::new));
     }
     assertNoRelinkSince(modelVersion);
+  }
+
+  @Test
+  void epochOfTheOnlyLiveShufflerHasTwoCopies() throws Exception {
+    waitUntilRepaired();
+    long epoch = links.readLatestEpoch();
+    NodeProcess holder = findLeaseHolder();
+    String holderName = holder.getDescriptor().name();
+    String peer = holderName.equals("shuffler-1") ? "shuffler-2" : "shuffler-1";
+    List<NodeProcess> workers = cluster.local.getNodes(Role.AGGREGATOR);
+    getNode(peer).kill();
+    cluster.local.stop(workers);
+    try {
+      Future<JsonNode> upload = startUpload(SITES.getFirst(), 500);
+      waitUntil("the wait", TIMEOUT, () -> getDetail(holderName, "single_copy_files") > 0);
+      assertThat(links.readLatestEpoch()).isEqualTo(epoch);
+
+      cluster.local.start(List.of(workers.getFirst()), TIMEOUT, _ -> {});
+      assertThat(upload.get(2, TimeUnit.MINUTES).path("epoch").asLong()).isEqualTo(epoch + 1);
+      LayoutManifest manifest;
+      try (var shuffler = new NodeConnection(cluster.local, Role.SHUFFLER)) {
+        manifest = LayoutManifest.parseFrom(shuffler.getControl().readState().latestEpoch().getLayout());
+      }
+      wipeNodes(holderName);
+      Path files = holder.getDirectory().getDataDirectory().resolve(ShufflerFiles.DIRECTORY_NAME);
+      waitUntil(
+          "the layout is back from the worker",
+          TIMEOUT,
+          () ->
+              Stream.of(manifest.getSegmentDigestsList(), manifest.getTombstoneDigestsList())
+                  .flatMap(List::stream)
+                  .allMatch(digest -> Files.exists(files.resolve(ShufflerFiles.getFileName(digest)))));
+    } finally {
+      cluster.startNodes(peer);
+      cluster.local.start(workers, TIMEOUT, _ -> {});
+    }
+    // The epoch's ledger of serials had one copy.
+    waitUntil("the relink", TIMEOUT, () -> links.readLatestEpoch() > epoch + 1);
   }
 
   @Test

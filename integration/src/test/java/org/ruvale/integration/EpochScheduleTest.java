@@ -1,4 +1,8 @@
 package org.ruvale.integration;
+import org.ruvale.wire.ControlBatch;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -76,6 +80,7 @@ class EpochScheduleTest {
             TestCluster.createOptions()
                 .setSites(SITES)
                 .setEpochInterval(PAUSED_INTERVAL)
+.setOrganizationCount(Role.SHUFFLER, 2)
                 .setNodeCount(Role.AGGREGATOR, 1)
                 .setNodeCount(Role.CONTROL, 3)
                 .setNodeCount(Role.GATEWAY, 1)
@@ -127,7 +132,24 @@ class EpochScheduleTest {
   void checkThatEveryRecordIsLinkedOnce() throws Exception {
     long epoch = cluster.admin.waitUntilPublished(TIMEOUT);
     assertThat(LongStream.of(countLinkedRows(epoch)).sum()).isEqualTo(liveRecordCount);
-    waitUntil("no stored ciphertexts", TIMEOUT, () -> listCiphertextFiles().isEmpty());
+    waitUntil("two copies of each published file, and no other", TIMEOUT, EpochScheduleTest::hasExactArchive);
+  }
+
+  private static boolean hasExactArchive() throws IOException {
+    Multiset<String> expected = HashMultiset.create();
+    try (var shuffler = new NodeConnection(cluster.local, Role.SHUFFLER)) {
+      for (String site : SITES) {
+        for (ControlBatch batch : shuffler.getControl().listBatches(site, 0)) {
+          for (long offset = 0; offset < batch.getRowCount(); offset += 16_384) {
+            expected.add("ciphertexts.%s.%d".formatted(site, batch.getFirstRow() + offset), 2);
+          }
+        }
+      }
+    }
+    return listCiphertextFiles().stream()
+        .map(MoreFiles::getNameWithoutExtension)
+        .collect(ImmutableMultiset.toImmutableMultiset())
+        .equals(expected);
   }
 
   @Test
@@ -392,9 +414,38 @@ class EpochScheduleTest {
   }
 
   @Test
+  void relinkNeedsNoUnreachableSite() throws Exception {
+    long epoch = researcher.fetchLatestEpoch();
+    long[] before = countLinkedRows(epoch);
+    pauseEpochs();
+    JsonNode batch = ingestUsualBatches();
+    ingestBatch("registry", 15);
+    killNodes("registry-1", "registry-2", "hospital-1", "hospital-2", "linker-1", "linker-2", "linker-3");
+    for (NodeProcess linker : cluster.local.getNodes(Role.LINKER)) {
+      MoreFiles.deleteRecursively(linker.getDirectory().getDataDirectory());
+    }
+    try {
+      cluster.startNodes("linker-1", "linker-2", "linker-3");
+      assertThat(waitForEpoch("clinic", batch)).isEqualTo(epoch + 1);
+      assertThat(countLinkedRows(epoch + 1))
+          .containsExactly(before[0] + 100, before[1] + 75, before[2] + 15, before[3]);
+      cluster.startNodes("hospital-1", "hospital-2");
+      resumeEpochs();
+      assertThat(waitForEpoch("clinic", ingestUsualBatches())).isEqualTo(epoch + 2);
+    } finally {
+      cluster.startNodes("registry-1", "registry-2", "hospital-1", "hospital-2");
+    }
+  }
+
+  @Test
   void batchesAreAcknowledgedWhileARelinkWaitsForASite() throws Exception {
     long epoch = researcher.fetchLatestEpoch();
     killNodes("registry-1", "registry-2", "linker-1", "linker-2", "linker-3");
+    for (Path file : listCiphertextFiles()) {
+      if (file.getFileName().toString().contains("registry")) {
+        Files.delete(file);
+      }
+    }
     for (NodeProcess linker : cluster.local.getNodes(Role.LINKER)) {
       MoreFiles.deleteRecursively(linker.getDirectory().getDataDirectory());
     }
@@ -424,8 +475,8 @@ class EpochScheduleTest {
       MoreFiles.deleteRecursively(linker.getDirectory().getDataDirectory());
     }
     try {
-      cluster.startNodes("linker-1", "linker-2", "linker-3");
       setNetworkField("/settings/shuffler", "excluded_sites", List.of("registry"));
+      cluster.startNodes("linker-1", "linker-2", "linker-3");
       assertThat(waitForEpoch("clinic", batch)).isEqualTo(epoch + 1);
       assertThat(countLinkedRows(epoch + 1)).containsExactly(before[0] + 100, before[1] + 75, 0, 0);
 

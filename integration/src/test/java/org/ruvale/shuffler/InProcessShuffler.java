@@ -43,11 +43,11 @@ final class InProcessShuffler implements AutoCloseable {
                 FileStore.open(dataDirectory.resolve("files")),
                 name,
                 () -> Maps.toMap(peers, health::getChannel)),
-            new ShufflerPool(name, () -> peers, health));
+            new ShufflerPool(name, () -> peers, _ -> "shuffler", health));
     MixTasks.registerHandlers(
         files,
         sites,
-        SecretBytes.copyFrom(new byte[32], InsecureSecretKeyAccess.get()),
+        
         dataDirectory.resolve("scratch"));
     LedgerTasks.registerHandlers(files);
     SegmentTasks.registerHandlers(files);

@@ -380,35 +380,6 @@ class IncrementalLinkageTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("Only the sites have the encodings that the linkers have lost")
-  void relinkNeedsNoUnreachableSite() throws Exception {
-    try (TestLinkage linkage = new TestLinkage(directory, sites, 1, 1000)) {
-      appendRows(new Random(22), 100, 60, 0);
-      linkage.publishDraft(linkage.linkNewRows());
-      sites.beforePull =
-          () -> {
-            throw new IllegalStateException("the site is unreachable");
-          };
-      assertThat(linkage.prepareRelink(1).call().generation().countLiveRecords())
-          .isEqualTo(linkage.generation.countLiveRecords());
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Only shufflers store layouts, and an epoch does not wait for a second one",
-      withExceptions = AssertionError.class)
-  void epochOfTheOnlyLiveShufflerHasTwoCopies() throws Exception {
-    try (TestLinkage linkage = new TestLinkage(directory, sites, 1, 1000)) {
-      linkage.shufflers.subList(1, 3).forEach(InProcessShuffler::close);
-      appendRows(new Random(25), 100, 60, 0);
-      linkage.publishDraft(linkage.linkNewRows());
-      ByteString digest = linkage.manifest.getSegmentDigests(0);
-      assertThat(linkage.shufflers.stream().filter(node -> node.files.containsFile(digest)))
-          .hasSize(2);
-    }
-  }
 
   @Test
   void mixOfTheLargestEncodingsFitsInOneMessage() {

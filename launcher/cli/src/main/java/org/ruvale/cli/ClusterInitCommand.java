@@ -56,6 +56,12 @@ final class ClusterInitCommand implements Callable<Integer> {
   Map<Role, Integer> nodeCounts = new LinkedHashMap<>();
 
   @Option(
+      names = "--organizations",
+      paramLabel = "ROLE=N",
+      description = "Divide the nodes of control, gateway or shuffler among N organizations: ROLE-a, ROLE-b, and so on.")
+  Map<Role, Integer> organizationCounts = new LinkedHashMap<>();
+
+  @Option(
       names = "--set",
       paramLabel = "NODES.KEY=VALUE",
       description = "A local setting of a role, an organization or a node.")
@@ -84,6 +90,7 @@ final class ClusterInitCommand implements Callable<Integer> {
     networkOptions.applyTo(options);
     standbySites.forEach(options::enableStandbyShares);
     nodeCounts.forEach(options::setNodeCount);
+    organizationCounts.forEach(options::setOrganizationCount);
     hosts.forEach((selector, names) -> options.setHosts(selector, List.of(names.split(","))));
     nodeSettings.forEach((name, value) -> {
       List<String> parts = NetworkOptions.splitSettingName(name);

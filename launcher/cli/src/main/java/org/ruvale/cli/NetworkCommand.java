@@ -175,7 +175,7 @@ final class NetworkCommand {
     System.out.printf(
         "Version %d is valid: %d nodes, %d sites%n",
         network.version(), network.nodes().size(), network.sites().size());
-    Placement.listControlErrors(network).forEach(error -> System.out.println("Warning: " + error));
+    Placement.listWarnings(network).forEach(error -> System.out.println("Warning: " + error));
     if (network.orderChecksum() == null) {
       System.out.println(
           "Its order of sites is unchecked until the authority runs 'ruvale network upgrade'");

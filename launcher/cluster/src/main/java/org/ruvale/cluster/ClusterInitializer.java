@@ -86,7 +86,7 @@ final class ClusterInitializer {
         .putIfAbsent("peer_timeout_millis", 10_000);
   }
 
-  /** Lists the nodes without addresses. Each is named after its organization. */
+  /** Lists the nodes without addresses. Each is named after its organization, or after its role. */
   private List<NodeDescriptor> listNodes() {
     List<NodeDescriptor> nodes = new ArrayList<>();
     for (Role role :
@@ -103,7 +103,9 @@ final class ClusterInitializer {
       for (String organization : organizations) {
         NetworkValidator.validateName(organization);
         for (int number = 1; number <= requireNonNull(options.nodeCounts.get(role)); number++) {
-          nodes.add(new NodeDescriptor(organization + "-" + number, role, organization, "", 0));
+          int count = options.organizationCounts.getOrDefault(role, 1);
+          String suffix = count == 1 ? "" : "-" + (char) ('a' + (number - 1) % count);
+          nodes.add(new NodeDescriptor(organization + "-" + number, role, organization + suffix, "", 0));
         }
       }
     }

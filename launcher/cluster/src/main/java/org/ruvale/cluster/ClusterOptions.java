@@ -1,4 +1,5 @@
 package org.ruvale.cluster;
+import java.util.Set;
 
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -34,6 +35,9 @@ public final class ClusterOptions {
               Stream.of("registry-cancer", "registry-death", "registry-diabetes"))
           .toList();
 
+  /** Each is named by a letter. */
+  private static final int MAX_ORGANIZATION_COUNT = 26;
+
   private static final String NAME_TABLE_FILE = "name-table.csv";
 
   List<String> sites = DEFAULT_SITES;
@@ -67,6 +71,7 @@ public final class ClusterOptions {
   DataDictionary dictionary = DataDictionary.DEFAULT;
   final Map<String, Map<String, Object>> nodeSettings = new LinkedHashMap<>();
   final Map<String, Map<String, Object>> networkSettings = new LinkedHashMap<>();
+  final Map<Role, Integer> organizationCounts = new EnumMap<>(Role.class);
   final Map<String, List<String>> hosts = new HashMap<>();
   final List<String> standbySites = new ArrayList<>();
   @Nullable Integer firstPort;
@@ -92,6 +97,17 @@ public final class ClusterOptions {
           "the count of aggregator operators is " + count + ", expected 3 or 4");
     }
     aggregatorOperatorCount = count;
+    return this;
+  }
+
+  /** Divides the nodes of control, the gateways or the shufflers among {@code count} organizations. */
+  public ClusterOptions setOrganizationCount(Role role, int count) {
+    if (!Set.of(Role.CONTROL, Role.GATEWAY, Role.SHUFFLER).contains(role) || count < 1 || count > MAX_ORGANIZATION_COUNT) {
+      throw new ConfigException(
+          "the count of %s organizations is %d, expected 1 to %d for control, gateway or shuffler"
+              .formatted(role.getLabel(), count, MAX_ORGANIZATION_COUNT));
+    }
+    organizationCounts.put(role, count);
     return this;
   }
 

@@ -1,11 +1,13 @@
 package org.ruvale.config;
+import java.util.function.Function;
+import java.util.Set;
 
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The rules for which organizations run control and the gateways. */
+/** The rules for which organizations run control, the gateways and the shufflers. */
 public final class Placement {
   private Placement() {}
 
@@ -42,6 +44,25 @@ public final class Placement {
         .filter(name -> hasMajority(name, members) && !hasMajority(name, currentMembers))
         .map(organization -> describeControlShare(organization, members))
         .toList();
+  }
+
+  /** Describes each organization whose outage would stop a part of the network, and the remedy. */
+  public static List<String> listWarnings(NetworkConfig network) {
+    return Stream.of(
+            listControlErrors(network).stream(),
+            describeOnlyOperator(network, Role.SHUFFLER, "acknowledgements and epochs"),
+            describeOnlyOperator(network, Role.GATEWAY, "queries"))
+        .flatMap(Function.identity())
+        .toList();
+  }
+
+  private static Stream<String> describeOnlyOperator(NetworkConfig network, Role role, String work) {
+    Set<String> organizations = countNodes(network, role).elementSet();
+    return organizations.stream()
+        .filter(_ -> organizations.size() == 1)
+        .map(organization ->
+            "organization %s runs every %s, so its outage would stop %s. Admit a %s of another organization"
+                .formatted(organization, role.getLabel(), work, role.getLabel()));
   }
 
   private static boolean hasMajority(String organization, Multiset<String> members) {

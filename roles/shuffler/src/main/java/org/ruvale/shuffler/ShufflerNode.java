@@ -1,4 +1,6 @@
 package org.ruvale.shuffler;
+import org.ruvale.shuffler.epoch.CiphertextArchive;
+import org.ruvale.config.NodeDescriptor;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
@@ -55,6 +57,7 @@ public final class ShufflerNode implements RoleServer {
   private final ShufflerContext context;
   private final ReplicatedStore store;
   private final FileReconciler fileReconciler;
+  private final CiphertextArchive archive;
   private final LeaseManager leaseManager;
   private final List<Thread> threads = new ArrayList<>();
 
@@ -73,7 +76,7 @@ public final class ShufflerNode implements RoleServer {
     ControlClient control = ControlClient.create(node);
     ShufflerPool pool =
         new ShufflerPool(
-            node.self().name(), () -> ShufflerContext.listOtherNodes(node, Role.SHUFFLER), health);
+            node.self().name(), () -> ShufflerContext.listOtherNodes(node, Role.SHUFFLER), name -> node.network().findNode(name).map(NodeDescriptor::organization).orElse(""), health);
     ShufflerFiles files = new ShufflerFiles(store, pool);
     SiteClient sites =
         new SiteClient(node::network, control::getState, health, Ticker.systemTicker());
@@ -88,10 +91,12 @@ public final class ShufflerNode implements RoleServer {
             new UnpublishedBatches(control::listBatches),
             new LinkageStatus(node.metrics()));
     MixTasks.registerHandlers(
-        files, sites, node.keys().deriveKey("mix permutation"), context.getScratchDirectory());
+        files, sites, context.getScratchDirectory());
     LedgerTasks.registerHandlers(files);
     SegmentTasks.registerHandlers(files);
-    fileReconciler = new FileReconciler(context, new CiphertextTasks(files, sites));
+    CiphertextTasks ciphertextTasks = new CiphertextTasks(files, sites);
+    fileReconciler = new FileReconciler(context, ciphertextTasks);
+    archive = new CiphertextArchive(context, ciphertextTasks);
     leaseManager = new LeaseManager(context, node.getDiskProbe());
     pool.registerHandler(ShufflerTaskServiceGrpc.getGetReportMethod(), this::createReport);
   }
@@ -147,6 +152,7 @@ public final class ShufflerNode implements RoleServer {
     context.health().filterLiveNodes(context.listNodes(Role.LINKER));
     context.health().filterLiveNodes(context.listNodes(Role.SITE));
     threads.add(startLoop("file-reconciler", fileReconciler::runReconciliation));
+    threads.add(startLoop("ciphertext-archive", archive::maintainArchive));
     threads.add(startLoop("lease-manager", leaseManager::maintainLease));
   }
 
@@ -163,6 +169,7 @@ public final class ShufflerNode implements RoleServer {
     details.put("live_shufflers", context.files().getPool().listLiveShufflers().size());
     details.put("checked_epoch", fileReconciler.getCheckedEpoch());
     details.put("missing_files", fileReconciler.getMissingFileCount());
+    details.put("unarchived_files", archive.getMissingFileCount());
     return details;
   }
 

@@ -1,4 +1,6 @@
 package org.ruvale.shuffler.epoch;
+import org.ruvale.wire.ShufflerGeneration;
+import org.ruvale.shuffler.mix.EncodingSource;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -201,8 +203,13 @@ final class BackgroundLinkage implements AutoCloseable {
     int keyVersion = sites.getNewestKeyVersion();
     boolean isRotation = keyVersion > old.state().getKeyVersion();
 
-    if (builder.linkers().listLiveLinkers().isEmpty()
-        || !watermarks.stream().allMatch(end -> canSupply(backlog, end))) {
+    if (builder.linkers().listLiveLinkers().isEmpty()) {
+      return;
+    }
+    if (!watermarks.stream().allMatch(end -> canSupply(backlog, end))) {
+      if (!usable && canReplayArchive(backlog)) {
+        startReplay(old, backlog, watermarks);
+      }
       return;
     }
     LOGGER.info("Relinking all records from the sites, because {}", reason);
@@ -221,6 +228,40 @@ final class BackgroundLinkage implements AutoCloseable {
       Generation base =
           hasNewBatches ? EpochBuilder.selectBlocks(new RowRange(empty, watermarks), sites) : empty;
       return (usable ? builder : urgentBuilder).relinkRows(new RowRange(base, watermarks));
+    });
+  }
+
+  /**
+   * Returns whether the relink may keep the key and the salt, so that it can use the archive. The
+   * linkers can then tell its new records from the earlier ones, which the pending mix allows. It
+   * does not cover the records of an excluded site, or those that a restore has recovered.
+   */
+  private static boolean canReplayArchive(Backlog backlog) {
+    return backlog.isScheduled()
+        && !backlog.isFirstEpoch()
+        && !backlog.changesExcludedRows()
+        && !backlog.isBelowRestoreFloor();
+  }
+
+  private void startReplay(Generation old, Backlog backlog, List<ControlWatermark> watermarks)
+      throws IOException {
+    LOGGER.info("Relinking all records from the shufflers' ciphertexts, because a site is down");
+    ShufflerGeneration published = context.getPublishedGeneration(backlog);
+    Generation empty =
+        old.createSuccessor(
+                EpochBuilder.createGenerationId(),
+                published.getKeyVersion(),
+                Generation.computeNetworkSize(watermarks))
+            .withSalt(published.getSalt());
+    unpublishedGenerations = Set.of(empty.getPosition().getGeneration());
+    relinkedWatermarks = watermarks;
+    startLinkage(() -> {
+      EncodingSource archive = CiphertextArchive.openForRelink(context, backlog, published);
+      Generation base =
+          backlog.addsBatches(watermarks)
+              ? EpochBuilder.selectBlocks(new RowRange(empty, watermarks), archive)
+              : empty;
+      return urgentBuilder.withSource(archive).relinkRows(new RowRange(base, watermarks));
     });
   }
 

@@ -36,6 +36,11 @@ public record EpochBuilder(
     return RANDOM.nextLong();
   }
 
+  /** Returns a builder that reads the rows from {@code source}. */
+  public EpochBuilder withSource(EncodingSource source) {
+    return new EpochBuilder(mixer.withSource(source, () -> {}), linkers, models, status);
+  }
+
   /** Returns a builder whose jobs use only a fraction of the linkers' workers. */
   EpochBuilder withWorkerFraction(double fraction) {
     LinkerClient limited = linkers.withWorkerFraction(fraction);

@@ -64,6 +64,7 @@ final class EpochCommitter {
                 draft.clusters(), draft.removedSerials(), draft.generation(), isNewGeneration);
     StoredRows.Summary rows = editor.summarizeStoredRows(manifest);
     checkLiveRows(rows, draft.generation(), plan);
+    new LayoutCopies(context).awaitTwoCopies(FileReconciler.listLayoutDigests(manifest));
     context.status().recordPhase("layout", startNanos);
     Failpoints.hit("shuffler.layout-replicated");
 

@@ -295,7 +295,7 @@ public final class EpochPublisher {
     Generation mixed =
         plan.getShufflesAllRows()
             ? mixer.remixRows(range, plan.getMixesWithdrawnRecords())
-            : mixer.mixRows(range, plan.getNonce());
+            : mixer.mixRows(range, context.deriveMixSeed(plan.getNonce()));
     context.status().recordPhase("mix", mixStartNanos);
     Failpoints.blockThread("shuffler.epoch-mixed");
 

@@ -49,9 +49,14 @@ public final class FileReconciler {
     manifests = new RetainedManifests(context.control());
   }
 
-  static Set<ByteString> listDigests(LayoutManifest manifest, ShufflerGeneration generation) {
+  static Set<ByteString> listLayoutDigests(LayoutManifest manifest) {
     Set<ByteString> digests = new LinkedHashSet<>(manifest.getSegmentDigestsList());
     digests.addAll(manifest.getTombstoneDigestsList());
+    return digests;
+  }
+
+  static Set<ByteString> listDigests(LayoutManifest manifest, ShufflerGeneration generation) {
+    Set<ByteString> digests = listLayoutDigests(manifest);
     generation.getLedgerFilesList().forEach(file -> digests.add(file.getDigest()));
     return digests;
   }
@@ -96,9 +101,11 @@ public final class FileReconciler {
         listDigests(
             LayoutManifest.parseFrom(state.latestEpoch().getLayout()),
             LinkageRegisters.parseState(state).getGeneration());
+    Set<ByteString> layoutDigests = new HashSet<>();
     for (LayoutManifest manifest : manifests.readManifests(state.retainedEpochs())) {
-      digests.addAll(listDigests(manifest, ShufflerGeneration.getDefaultInstance()));
+      layoutDigests.addAll(listLayoutDigests(manifest));
     }
+    digests.addAll(layoutDigests);
     if (unpublished.isPresent() && lease.getToken() == state.lease().getToken()) {
       context
           .files()
@@ -108,30 +115,18 @@ public final class FileReconciler {
               Duration.ofSeconds(context.getSettings().fileGraceSeconds())
                   .plusMillis(unpublished.get().getMaxAgeMillis()));
     }
-    StoredCiphertexts.deletePublishedFiles(
-        context.files().getStore().getLocalStore(), state.latestEpoch());
     Backlog backlog = context.createBacklog(state);
     StoredCiphertexts ciphertexts =
         context.openCiphertexts(
             context.getPublishedGeneration(backlog),
             site -> backlog.listNewParts(backlog.getAcknowledged(site)));
     missingFileCount =
-        reconcileFiles(digests) + ciphertexts.fetchMissingFiles(ciphertextTasks, this::isOwned);
+        reconcileFiles(digests, layoutDigests) + ciphertexts.fetchMissingFiles(ciphertextTasks, context::isOwned);
     checkedEpoch = state.latestEpoch().getNumber();
   }
 
-  private List<String> listOwners(String fileName) {
-    return context
-        .files()
-        .listOwners(fileName, Duration.ofSeconds(context.getSettings().linkerGraceSeconds()));
-  }
-
-  private boolean isOwned(String fileName) {
-    return listOwners(fileName).contains(context.node().self().name());
-  }
-
   /** Fetches the owned files and deletes the others. Returns how many no peer supplied. */
-  private int reconcileFiles(Set<ByteString> digests) throws IOException, InterruptedException {
+  private int reconcileFiles(Set<ByteString> digests, Set<ByteString> layoutDigests) throws IOException, InterruptedException {
     boolean scrubbing = System.nanoTime() - nextScrubNanos >= 0;
     if (scrubbing) {
       nextScrubNanos = System.nanoTime() + SCRUB_INTERVAL.toNanos();
@@ -139,13 +134,13 @@ public final class FileReconciler {
     Set<ByteString> missing = new HashSet<>();
     for (ByteString digest : digests) {
       String name = ShufflerFiles.getFileName(digest);
-      if (!isOwned(name)) {
+      if (!context.isOwned(name)) {
         if (context.files().containsFile(digest)) {
-          context.files().deleteSurplusCopy(name, listOwners(name));
+          context.files().deleteSurplusCopy(name, context.listOwners(name));
         }
       } else if (scrubbing || !hasFile(digest)) {
         try {
-          context.files().mapFile(digest).close();
+          fetchFile(digest, layoutDigests.contains(digest));
         } catch (IOException e) {
           LOGGER.debug("A file is missing: {}", e.getMessage());
           missing.add(digest);
@@ -158,5 +153,17 @@ public final class FileReconciler {
       LOGGER.warn("{} files are missing or corrupt, and no live peer has them", missingCount);
     }
     return missingCount;
+  }
+
+  /** Workers also store layout files, and must not learn the digests of others. */
+  private void fetchFile(ByteString digest, boolean isLayoutFile) throws IOException {
+    try {
+      context.files().mapFile(digest).close();
+    } catch (IOException e) {
+      if (!isLayoutFile) {
+        throw e;
+      }
+      new LayoutCopies(context).recoverFile(digest);
+    }
   }
 }

@@ -90,7 +90,7 @@ final class PeerReports {
       hasLayoutFiles =
           Collections.disjoint(
               missingDigests,
-              FileReconciler.listDigests(manifest, ShufflerGeneration.getDefaultInstance()));
+              FileReconciler.listLayoutDigests(manifest));
     }
   }
 

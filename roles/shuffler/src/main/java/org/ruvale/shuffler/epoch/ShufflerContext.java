@@ -1,4 +1,6 @@
 package org.ruvale.shuffler.epoch;
+import org.ruvale.security.SecretKeys;
+import com.google.protobuf.ByteString;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,6 +57,26 @@ public record ShufflerContext(
         .map(NodeDescriptor::name)
         .filter(name -> !name.equals(node.self().name()))
         .toList();
+  }
+
+  /**
+   * Returns the secret that orders the mixes of a plan, whose nonce control also knows. A lease
+   * holder of another organization sends the same records in each mix, in another order.
+   */
+  ByteString deriveMixSeed(ByteString nonce) {
+    return ByteString.copyFrom(
+        SecretKeys.createHmac(node.keys().deriveKey("mix permutation"))
+            .hashBytes(nonce.toByteArray())
+            .asBytes());
+  }
+
+  /** Returns the owners of a file. A shuffler stays one for the grace period of its outage. */
+  List<String> listOwners(String fileName) {
+    return files.listOwners(fileName, Duration.ofSeconds(getSettings().linkerGraceSeconds()));
+  }
+
+  boolean isOwned(String fileName) {
+    return listOwners(fileName).contains(node.self().name());
   }
 
   Backlog createBacklog(NetworkState state) {

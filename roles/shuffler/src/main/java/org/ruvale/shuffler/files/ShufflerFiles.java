@@ -89,7 +89,7 @@ public final class ShufflerFiles implements LayoutFileSource {
   /**
    * Copies a local file to the first two shufflers of its ranking that accept it, and returns
    * whether a peer has it. Without one the work goes on: every file can be recomputed from the
-   * sites, and an owner that returns fetches it.
+   * sites, an owner that returns fetches it, and a worker gets a layout file before its publication.
    */
   public boolean copyToOwners(StoredFile file) throws IOException, InterruptedException {
     List<String> candidates = pool.rankShufflers(file.name(), Duration.ZERO);
@@ -99,6 +99,12 @@ public final class ShufflerFiles implements LayoutFileSource {
       copyCount += copyToShufflers(file, candidates.subList(start, end));
     }
     return copyCount == OWNER_COUNT;
+  }
+
+  /** Copies a file that this node or a peer has to its owners; see {@link #copyToOwners}. */
+  public boolean replicateFile(ByteString digest) throws IOException, InterruptedException {
+    mapFile(digest).close();
+    return copyToOwners(localStore.verify(getFileName(digest)));
   }
 
   /**

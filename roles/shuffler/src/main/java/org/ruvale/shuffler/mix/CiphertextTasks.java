@@ -96,6 +96,11 @@ public final class CiphertextTasks {
     return missingCount;
   }
 
+  /** Replaces this node's file with what its site encodes now. */
+  public void refreshFile(ShufflerChunk chunk) throws IOException, InterruptedException {
+    var _ = loadFile(chunk, _ -> false);
+  }
+
   private ShufflerStoreResult storeFile(ShufflerChunk chunk)
       throws IOException, InterruptedException {
     String name = StoredCiphertexts.getFileName(chunk);

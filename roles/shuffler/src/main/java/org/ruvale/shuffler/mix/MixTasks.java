@@ -1,4 +1,5 @@
 package org.ruvale.shuffler.mix;
+import com.google.common.hash.Hashing;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -39,15 +40,13 @@ public final class MixTasks {
   private final ShufflerFiles files;
   private final ShufflerPool pool;
   private final EncodingSource sites;
-  private final SecretBytes mixKey;
   private final RunFiles runFiles;
   private final Cache<ByteString, Mix> preparedMixes;
 
   private MixTasks(
-      ShufflerFiles files, EncodingSource sites, SecretBytes mixKey, Path scratchDirectory) {
+      ShufflerFiles files, EncodingSource sites, Path scratchDirectory) {
     this.files = files;
     this.sites = sites;
-    this.mixKey = mixKey;
     pool = files.getPool();
     runFiles = new RunFiles(scratchDirectory, pool);
     preparedMixes =
@@ -59,10 +58,9 @@ public final class MixTasks {
                 .build());
   }
 
-  /** Registers the tasks; {@code mixKey} is a secret that all shufflers share. */
   public static void registerHandlers(
-      ShufflerFiles files, EncodingSource sites, SecretBytes mixKey, Path scratchDirectory) {
-    MixTasks tasks = new MixTasks(files, sites, mixKey, scratchDirectory);
+      ShufflerFiles files, EncodingSource sites, Path scratchDirectory) {
+    MixTasks tasks = new MixTasks(files, sites, scratchDirectory);
     ShufflerPool pool = files.getPool();
     pool.registerHandler(ShufflerTaskServiceGrpc.getPrepareMixMethod(), tasks::prepareMix);
     pool.registerHandler(ShufflerTaskServiceGrpc.getSendMixMethod(), tasks::sendMix);
@@ -96,7 +94,7 @@ public final class MixTasks {
     Mix mix = prepared != null ? prepared : createMix(request.getMix());
     if (!mix.digest().equals(request.getDigest())) {
       throw new IOException(
-          "A repeated mix has another digest; compare the shufflers' organization keys");
+          "A repeated mix has another digest");
     }
     LinkerMix message =
         request.getHeader().toBuilder()
@@ -139,8 +137,7 @@ public final class MixTasks {
     return Mix.shuffleRows(
         rows,
         request.getMixesWithdrawnRecords(),
-        SecretKeys.createKey(
-            SecretKeys.createHmac(mixKey).hashBytes(request.getNonce().toByteArray())));
+        SecretKeys.createKey(Hashing.sha256().hashBytes(request.getNonce().toByteArray())));
   }
 
   private List<MixRow> pullRows(ShufflerPart.Pull pull) throws IOException, InterruptedException {

@@ -63,6 +63,8 @@ public record Mixer(
   /**
    * Mixes the new rows of an epoch. Each mix has the same fraction of every site's rows. The same
    * arguments give the same mixes, on any shufflers. The result's new withdrawals are undisclosed.
+   *
+   * @param nonce decides the order within each mix, so only shufflers may know it
    */
   public Generation mixRows(RowRange range, ByteString nonce)
       throws IOException, InterruptedException {

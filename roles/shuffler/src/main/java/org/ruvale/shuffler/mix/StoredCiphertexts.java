@@ -1,4 +1,5 @@
 package org.ruvale.shuffler.mix;
+import java.util.Set;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -33,7 +34,7 @@ import org.ruvale.wire.SiteCollisionRequest;
 import org.ruvale.wire.SiteEncodingRequest;
 
 /**
- * The ciphertexts of batches that are in no epoch. Each file is written and read on the shuffler
+ * The ciphertexts of some batches. Each file is written and read on the shuffler
  * that owns it, by {@link CiphertextTasks}. Thread-safe.
  */
 public final class StoredCiphertexts implements EncodingSource {
@@ -49,7 +50,7 @@ public final class StoredCiphertexts implements EncodingSource {
    * Opens the files of some batches.
    *
    * @param generation the published one, whose key and salt the ciphertexts have
-   * @param batchesBySite batches, or parts of them, that this generation lacks, by site index
+   * @param batchesBySite batches, or parts of them, by site index
    */
   public StoredCiphertexts(
       ShufflerPool pool,
@@ -74,10 +75,10 @@ public final class StoredCiphertexts implements EncodingSource {
     return batch.getFirstRow() + batch.getRowCount();
   }
 
-  /** Deletes the files whose first row {@code epoch} contains. */
-  public static void deletePublishedFiles(FileStore files, ControlEpoch epoch) throws IOException {
+  /** Deletes the files whose first row {@code epoch} contains, except for {@code keptNames}. */
+  public static void deletePublishedFiles(FileStore files, ControlEpoch epoch, Set<String> keptNames) throws IOException {
     for (String name : files.listNames()) {
-      if (name.startsWith(ShufflerFiles.CIPHERTEXTS_PREFIX)) {
+      if (name.startsWith(ShufflerFiles.CIPHERTEXTS_PREFIX) && !keptNames.contains(name)) {
         List<String> parts = Splitter.on('.').splitToList(name);
         long firstRow = Long.parseLong(parts.get(2));
         ControlWatermark published = NetworkState.getWatermark(epoch, parts.get(1));
@@ -193,7 +194,7 @@ public final class StoredCiphertexts implements EncodingSource {
   }
 
   /** The name covers all that the content depends on, so any intact copy is the expected one. */
-  static String getFileName(ShufflerChunk chunk) {
+  public static String getFileName(ShufflerChunk chunk) {
     HashCode inputs =
         Hashing.sha256()
             .newHasher()

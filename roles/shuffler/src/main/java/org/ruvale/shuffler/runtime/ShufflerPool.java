@@ -1,4 +1,5 @@
 package org.ruvale.shuffler.runtime;
+import java.util.function.UnaryOperator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -47,6 +48,7 @@ public final class ShufflerPool {
 
   private final String selfName;
   private final Supplier<List<String>> peerNames;
+  private final UnaryOperator<String> getOrganization;
   private final HealthMonitor health;
   private final Map<MethodDescriptor<?, ?>, TaskGroup.Task<?, ?>> handlers =
       new ConcurrentHashMap<>();
@@ -57,7 +59,9 @@ public final class ShufflerPool {
   /** The response of one shuffler, for those of a call's files that it owns. */
   public record OwnerResponse<F, R>(List<F> files, R response) {}
 
-  public ShufflerPool(String selfName, Supplier<List<String>> peerNames, HealthMonitor health) {
+  /** {@code getOrganization} returns the organization of the shuffler with a name. */
+  public ShufflerPool(String selfName, Supplier<List<String>> peerNames, UnaryOperator<String> getOrganization, HealthMonitor health) {
+    this.getOrganization = getOrganization;
     this.selfName = selfName;
     this.peerNames = peerNames;
     this.health = health;
@@ -112,15 +116,24 @@ public final class ShufflerPool {
 
   /**
    * Orders the shufflers that have been down for {@code maxDowntime} at most, by rendezvous
-   * hashing. The first two own the file, so a shuffler that joins or leaves moves only its own
-   * files.
+   * hashing, but with those of the first one's organization last. The first two own the file, so it
+   * survives the loss of an organization, and a shuffler that joins or leaves moves few files.
    */
   public List<String> rankShufflers(String fileName, Duration maxDowntime) {
-    return listShufflers(maxDowntime).stream()
-        .sorted(
-            Comparator.comparingLong(
-                name -> Hashing.murmur3_128().hashString(name + "/" + fileName, UTF_8).asLong()))
-        .toList();
+    List<String> ranked = new ArrayList<>(listShufflers(maxDowntime));
+    ranked.sort(
+        Comparator.comparingLong(
+            name -> hashRendezvous(name, fileName)));
+    String organization = getOrganization.apply(ranked.getFirst());
+    ranked
+        .subList(1, ranked.size())
+        .sort(Comparator.comparing(name -> getOrganization.apply(name).equals(organization)));
+    return ranked;
+  }
+
+  /** Returns the value by which the nodes that could store a file are ordered. */
+  public static long hashRendezvous(String node, String fileName) {
+    return Hashing.murmur3_128().hashString(node + "/" + fileName, UTF_8).asLong();
   }
 
   /** Runs a task on {@code shuffler}, or on this one if that fails. */

@@ -1,4 +1,5 @@
 package org.ruvale.shuffler.mix;
+import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -163,7 +164,11 @@ class StoredCiphertextsTest {
     FileStore files = FileStore.open(directory);
     ControlEpoch.Builder epoch = ControlEpoch.newBuilder();
     epoch.addWatermarksBuilder().setSite("a").setRowCount(40_100);
-    StoredCiphertexts.deletePublishedFiles(files, epoch.build());
+    String keptName =
+        StoredCiphertexts.getFileName(openStore("").listChunks(0, 0, END_ROW).getFirst());
+    StoredCiphertexts.deletePublishedFiles(files, epoch.build(), Set.of(keptName));
+    assertThat(files.listNames()).containsExactlyInAnyOrder(keptName, lastName);
+    StoredCiphertexts.deletePublishedFiles(files, epoch.build(), Set.of());
     assertThat(files.listNames()).containsExactly(lastName);
   }
 
