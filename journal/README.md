@@ -32,6 +32,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Linking long histories](decisions/long-history-linkage.md)
 - [Correcting default dates and identities on read](decisions/corrections-on-read.md)
 - [Epochs on a schedule](decisions/epoch-schedule.md)
+- [Epochs without one organization](decisions/shuffler-outages.md)
 - [Cover and the mix delay](decisions/mix-delay.md)
 - [Dividing the shuffler](decisions/shuffler-tasks.md)
 - [Standby shares](decisions/standby-shares.md)

@@ -214,7 +214,7 @@ The mix took 149 s instead of 122 s, although no machine was more than 51% busy.
 
 A later batch of 1.5M rows was published after 55 s, of which the workers' [indexing](layouts.md#indexing-before-the-publication) took 0.9 s.
 
-After each restart of all nodes, control had no stable leader for 30 to 50 s. Its five members and the gateways shared four cores, and a cold leader lost its first term. The cause of the rest was not found.
+After each restart of all nodes, control had no stable leader for 30 to 50 s. Its five members and the gateways shared four cores, and a cold leader lost its first term. [The rest](../bugs/control/no-leader-after-a-cold-start.md) were restarts of their Raft servers.
 
 ## The third question
 

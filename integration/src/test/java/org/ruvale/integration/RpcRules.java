@@ -56,6 +56,7 @@ final class RpcRules {
           new Rule(Role.SITE, StorageServiceGrpc.getServiceDescriptor(), Role.SITE),
           new Rule(Role.SHUFFLER, LayoutServiceGrpc.getServiceDescriptor(), Role.AGGREGATOR),
           new Rule(Role.AGGREGATOR, LayoutServiceGrpc.getServiceDescriptor(), Role.AGGREGATOR),
+          new Rule(Role.AGGREGATOR, List.of(LayoutServiceGrpc.getFetchLayoutFileMethod()), Role.SHUFFLER),
           new Rule(Role.SHUFFLER, StorageServiceGrpc.getServiceDescriptor(), Role.SHUFFLER),
           new Rule(Role.SHUFFLER, ShufflerTaskServiceGrpc.getServiceDescriptor(), Role.SHUFFLER),
           new Rule(Role.LINKER, LinkerServiceGrpc.getServiceDescriptor(), Role.SHUFFLER),
@@ -78,14 +79,22 @@ final class RpcRules {
       NodeDescriptor server = network.getNodes(rule.server).getFirst();
       boolean isWithinOrganization =
           (server.role() == Role.SITE && caller.role() == Role.SITE)
-              || (server.role() == Role.AGGREGATOR
+              || (server.role() == Role.AGGREGATOR && rule.caller == Role.AGGREGATOR
                   && rule.methods.contains(LayoutServiceGrpc.getFetchLayoutFileMethod()))
               || rule.methods.contains(AggregatorRowServiceGrpc.getReadRowsMethod());
       if (caller.role() != rule.caller
           || (isWithinOrganization && !caller.organization().equals(server.organization()))) {
-        rule.methods.forEach(method -> assertRefused(channels.getChannel(server), method, caller));
+        rule.methods.stream()
+            .filter(method -> !isAllowedByOtherRule(rule, method, caller))
+            .forEach(method -> assertRefused(channels.getChannel(server), method, caller));
       }
     }
+  }
+
+  private static boolean isAllowedByOtherRule(Rule rule, MethodDescriptor<?, ?> method, NodeDescriptor caller) {
+    return caller.role() != rule.caller
+        && RULES.stream()
+            .anyMatch(other -> other.server == rule.server && other.caller == caller.role() && other.methods.contains(method));
   }
 
   private static <T> void assertRefused(

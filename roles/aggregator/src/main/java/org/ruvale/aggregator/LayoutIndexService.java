@@ -1,4 +1,8 @@
 package org.ruvale.aggregator;
+import io.grpc.Status;
+import java.io.IOException;
+import org.ruvale.aggregator.layout.StoredLayouts;
+import org.ruvale.wire.AggregatorStoreFileRequest;
 
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.Executor;
@@ -13,21 +17,24 @@ import org.ruvale.wire.AggregatorIndexResponse;
 import org.ruvale.wire.AggregatorLayoutServiceGrpc;
 import org.ruvale.wire.ControlEpoch;
 
-/** Indexes a layout with large new segments before the shuffler publishes its epoch. */
+/** Indexes a layout's large new segments, or stores the second copy of its files, before the shuffler publishes its epoch. */
 final class LayoutIndexService extends AggregatorLayoutServiceGrpc.AggregatorLayoutServiceImplBase {
   private final LayoutCache layouts;
+  private final StoredLayouts files;
   private final Supplier<Shard> homeShard;
   private final Executor executor;
 
-  LayoutIndexService(LayoutCache layouts, Supplier<Shard> homeShard, Executor executor) {
+  LayoutIndexService(LayoutCache layouts, StoredLayouts files, Supplier<Shard> homeShard, Executor executor) {
     this.layouts = layouts;
+    this.files = files;
     this.homeShard = homeShard;
     this.executor = executor;
   }
 
   static AccessPolicy createAccessPolicy() {
     return new AccessPolicy()
-        .allow(AggregatorLayoutServiceGrpc.getIndexLayoutMethod(), Role.SHUFFLER);
+        .allow(AggregatorLayoutServiceGrpc.getIndexLayoutMethod(), Role.SHUFFLER)
+.allow(AggregatorLayoutServiceGrpc.getStoreLayoutFileMethod(), Role.SHUFFLER);
   }
 
   @Override
@@ -43,6 +50,22 @@ final class LayoutIndexService extends AggregatorLayoutServiceGrpc.AggregatorLay
         executor,
         sink -> {
           layouts.loadUnpublished(epoch, homeShard.get());
+          sink.accept(AggregatorIndexResponse.getDefaultInstance());
+        });
+  }
+
+  @Override
+  public void storeLayoutFile(
+      AggregatorStoreFileRequest request, StreamObserver<AggregatorIndexResponse> observer) {
+    ResponseStreams.sendResponses(
+        observer,
+        executor,
+        sink -> {
+          try {
+            var _ = files.storeFile(request.getDigest());
+          } catch (IOException e) {
+            throw Status.UNAVAILABLE.withDescription(e.toString()).asRuntimeException();
+          }
           sink.accept(AggregatorIndexResponse.getDefaultInstance());
         });
   }

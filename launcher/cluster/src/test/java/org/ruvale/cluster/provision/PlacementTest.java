@@ -129,6 +129,14 @@ class PlacementTest {
     authority.editNetwork(editor -> editor.retireOperator(operator));
   }
 
+  @Test
+  void warnsUntilTheShufflersAreAtTwoOrganizations() throws IOException {
+    admitNodes(Role.CONTROL, "a b c");
+    assertThat(Placement.listWarnings(readNetwork())).anyMatch(text -> text.contains("every shuffler"));
+    admitNodes(Role.SHUFFLER, "b");
+    assertThat(Placement.listWarnings(readNetwork())).noneMatch(text -> text.contains("shuffler"));
+  }
+
   private NetworkConfig readNetwork() {
     return NetworkConfig.read(authority.getNetworkFile());
   }

@@ -1,4 +1,5 @@
 package org.ruvale.aggregator.layout;
+import org.ruvale.config.Role;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
@@ -13,7 +14,7 @@ import org.ruvale.wire.ShufflerFileChunk;
 import org.ruvale.wire.ShufflerFileRequest;
 import org.ruvale.wire.ShufflerRangesRequest;
 
-/** Serves this worker's stored layout files to its operator's other workers, as a shuffler does. */
+/** Serves this worker's stored layout files to its operator's other workers, as a shuffler does, and to a shuffler that has lost them. */
 final class PeerLayoutService extends LayoutServiceGrpc.LayoutServiceImplBase {
   private static final int CHUNK_BYTES = 128 << 10;
 
@@ -29,6 +30,7 @@ final class PeerLayoutService extends LayoutServiceGrpc.LayoutServiceImplBase {
 
   static AccessPolicy createAccessPolicy(Principal self) {
     return new AccessPolicy()
+        .allow(LayoutServiceGrpc.getFetchLayoutFileMethod(), Role.SHUFFLER)
         .allowPeers(LayoutServiceGrpc.getFetchLayoutFileMethod(), self)
         .allowPeers(LayoutServiceGrpc.getFetchLayoutRangesMethod(), self);
   }

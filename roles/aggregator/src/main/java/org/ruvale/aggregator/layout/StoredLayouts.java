@@ -70,16 +70,6 @@ public final class StoredLayouts implements LayoutFileSource {
         .toList();
   }
 
-  /**
-   * Returns once all files of {@code manifest} are durable here, whoever their homes are. They stay
-   * while a retained epoch has them, and at least for {@link #UNRETAINED_TIMEOUT}.
-   */
-  public void storeLayout(ByteString manifest) throws IOException {
-    for (ByteString digest : listDigests(LayoutManifest.parseFrom(manifest))) {
-      var _ = storeFile(digest);
-    }
-  }
-
   @Override
   public byte[] readFile(ByteString digest) throws IOException {
     return prepareRead(digest) ? readStoredFile(digest) : remote.readFile(digest);
@@ -116,8 +106,11 @@ public final class StoredLayouts implements LayoutFileSource {
     return digests.stream().filter(isHome).filter(x -> !files.contains(getName(x))).toList();
   }
 
-  /** Fetches a file unless an intact copy is stored. */
-  StoredFile storeFile(ByteString digest) throws IOException {
+  /**
+   * Fetches a file unless an intact copy is stored, whoever its homes are. It stays while a retained
+   * epoch has it, and at least for {@link #UNRETAINED_TIMEOUT}.
+   */
+  public StoredFile storeFile(ByteString digest) throws IOException {
     String name = getName(digest);
     Lock lock = locks.get(name);
     lock.lock();

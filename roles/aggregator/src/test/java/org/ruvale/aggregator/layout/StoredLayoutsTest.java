@@ -60,12 +60,8 @@ class StoredLayoutsTest {
   @Test
   void storedLayoutStaysUntilItsTimeoutAndThenOnlyIfRetained() throws IOException {
     StoredLayouts layouts = openLayouts();
-    layouts.storeLayout(
-        LayoutManifest.newBuilder()
-            .addSegmentDigests(homeDigest)
-            .addTombstoneDigests(otherDigest)
-            .build()
-            .toByteString());
+    layouts.storeFile(homeDigest);
+    layouts.storeFile(otherDigest);
     layouts.deleteOtherFiles(List.of());
     assertThat(MoreFiles.listFiles(directory)).hasSize(2);
 

@@ -1,4 +1,5 @@
 package org.ruvale.verification.history;
+import java.util.Set;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.math.BigDecimal;
@@ -73,7 +74,7 @@ sealed interface Event {
    * @param outcome {@link #RELEASED}, a refusal's code, or {@link History#NO_ANSWER}
    * @param body the result, the problem document or the client's error message
    */
-  record Answer(long start, long end, Submission submission, String outcome, String body)
+  record Answer(long start, long end, Submission submission, long timeoutMillis, String outcome, String body)
       implements Event {
     static final String RELEASED = "released";
 
@@ -106,6 +107,23 @@ sealed interface Event {
   /** An injected fault, from its start until it was undone. */
   record Injection(long start, long end, String name, List<String> nodes, String detail)
       implements Event {}
+
+  /** The time for which a whole organization was down, and what had to go on meanwhile. */
+  record Outage(long start, long end, String organization, String mode, Set<Service> services)
+      implements Event {
+    enum Service {
+      /** No query of the other sites is refused for a failure, and a new one is released. */
+      QUERIES,
+      /** The same for the queries that include the organization, if it is a site. */
+      QUERIES_OF_ALL_SITES,
+      /** A new batch is committed. */
+      COMMITS,
+      /** A new batch is acknowledged. */
+      ACKNOWLEDGEMENTS,
+      /** An epoch is cut and published. */
+      EPOCHS
+    }
+  }
 
   /**
    * The first time that a kind of marker was found in one of a node's channels.

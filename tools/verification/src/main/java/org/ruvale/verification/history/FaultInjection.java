@@ -1,4 +1,5 @@
 package org.ruvale.verification.history;
+import com.google.common.base.Ascii;
 
 import static java.util.stream.Collectors.toSet;
 
@@ -25,6 +26,17 @@ final class FaultInjection {
   private static final Duration FAILPOINT_TIMEOUT = Duration.ofSeconds(20);
   private static final List<Integer> CLOCK_OFFSET_SECONDS = List.of(-1800, -90, -5, 5, 90, 1800);
 
+  /** How a whole organization fails. */
+  enum OutageMode {
+    ISOLATED,
+    KILLED,
+    ROLLED_BACK;
+
+    String getLabel() {
+      return Ascii.toLowerCase(name()).replace('_', '-');
+    }
+  }
+
   private final FaultSchedule.Fault fault;
   private final Testbed testbed;
   private final LocalCluster cluster;
@@ -34,11 +46,13 @@ final class FaultInjection {
   private final List<ClientTasks.Action> undoActions = new ArrayList<>();
   private final Set<String> expectedExits = new HashSet<>();
   private List<NodeProcess> targets = List.of();
+  private String name;
   private String detail = "";
   private long start;
 
   FaultInjection(FaultSchedule.Fault fault, Testbed testbed, Markers markers, Clients clients) {
     this.fault = fault;
+    name = fault.getName();
     this.testbed = testbed;
     this.markers = markers;
     this.clients = clients;
@@ -119,6 +133,26 @@ final class FaultInjection {
     clients.history().printProgress(fault.getName() + " " + listNames(targets) + " " + detail);
   }
 
+  /** Applies an outage of {@code nodes} instead of the fault. */
+  void applyOutage(String outageName, List<NodeProcess> nodes, OutageMode mode)
+      throws IOException, InterruptedException {
+    start = clients.history().getTime();
+    name = outageName;
+    targets = nodes;
+    if (mode == OutageMode.ISOLATED) {
+      cutLinks(true, true);
+    } else {
+      killNodes(nodes);
+    }
+    if (mode == OutageMode.ROLLED_BACK) {
+      for (NodeProcess node : nodes) {
+        markers.scanNode(node);
+        Disks.copyDirectory(getBackupDirectory(node), node.getDirectory().getDataDirectory());
+      }
+    }
+    clients.history().printProgress(name + " " + listNames(nodes));
+  }
+
   void undoFault() throws IOException, InterruptedException {
     for (ClientTasks.Action action : undoActions) {
       action.runAction();
@@ -127,7 +161,7 @@ final class FaultInjection {
         .history()
         .appendEvent(
             new Event.Injection(
-                start, clients.history().getTime(), fault.getName(), listNames(targets), detail));
+                start, clients.history().getTime(), name, listNames(targets), detail));
   }
 
   Set<String> listExpectedExits() {

@@ -50,7 +50,7 @@ record FaultRunner(Testbed testbed, FaultSchedule schedule, Markers markers, His
     history.printProgress("undone");
   }
 
-  private void restartExitedNodes(Set<String> expectedExits) throws IOException {
+  void restartExitedNodes(Set<String> expectedExits) throws IOException {
     for (NodeProcess node : testbed.getCluster().getNodes()) {
       String name = node.getDescriptor().name();
       if (node.findProcess().isEmpty() && !expectedExits.contains(name)) {

@@ -18,7 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A recorded run: the events of history.jsonl, beside the batch and link files that they name. */
 record History(Path directory, List<Event> events) {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final String FILE_NAME = "history.jsonl";
 
   /** The outcome of a request to which the client got no response. */

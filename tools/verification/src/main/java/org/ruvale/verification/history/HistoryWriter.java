@@ -1,4 +1,6 @@
 package org.ruvale.verification.history;
+import java.util.ArrayList;
+import java.util.List;
 
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import org.ruvale.synthetic.Population;
 final class HistoryWriter implements AutoCloseable {
   private final Path directory;
   private final BufferedWriter output;
+  private final List<Event> events = new ArrayList<>();
   private final long startNanos = System.nanoTime();
 
   HistoryWriter(Path directory, Population population) throws IOException {
@@ -38,7 +41,13 @@ final class HistoryWriter implements AutoCloseable {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
+  /** Returns the events so far. */
+  synchronized History getHistory() {
+    return new History(directory, List.copyOf(events));
+  }
+
   synchronized void appendEvent(Event event) {
+    events.add(event);
     try {
       output.write(History.JSON.writerFor(Event.class).writeValueAsString(event) + "\n");
       output.flush();

@@ -38,7 +38,7 @@ final class Researchers {
   private static final BigDecimal SMALL_QUERY_EPSILON = new BigDecimal("0.7");
   private static final int SUBMISSIONS_PER_SMALL_PROJECT = 9;
   private static final int FINAL_CONCURRENCY = 3;
-  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(20);
+  static final Duration QUERY_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration SHORT_QUERY_TIMEOUT = Duration.ofSeconds(4);
 
   private final Clients clients;
@@ -203,7 +203,7 @@ final class Researchers {
           new Event.Answer(
               start,
               history.getTime(),
-              submission,
+              submission, timeout.toMillis(),
               Event.Answer.RELEASED,
               new String(response.body(), UTF_8)));
       answered.add(submission);
@@ -211,11 +211,11 @@ final class Researchers {
     } catch (RefusalException e) {
       history.appendEvent(
           new Event.Answer(
-              start, history.getTime(), submission, e.getCode(), e.getProblem().toString()));
+              start, history.getTime(), submission, timeout.toMillis(), e.getCode(), e.getProblem().toString()));
       return !e.isRetryable();
     } catch (IOException e) {
       history.appendEvent(
-          new Event.Answer(start, history.getTime(), submission, History.NO_ANSWER, e.toString()));
+          new Event.Answer(start, history.getTime(), submission, timeout.toMillis(), History.NO_ANSWER, e.toString()));
       return false;
     }
   }

@@ -82,6 +82,31 @@ final class SiteUploader {
     }
   }
 
+  /**
+   * Sends the site's files again in their order, as docs/guides/restore.md tells the staff of a site
+   * whose disks have all returned to an older copy.
+   */
+  static void recreateBatches(Clients clients, String site) throws InterruptedException {
+    HistoryWriter history = clients.history();
+    List<Event.Upload> uploads = history.getHistory().listUploads(site);
+    for (Event.Upload upload : uploads.subList(1, uploads.size())) {
+      if (!Retries.waitUntil(
+          Workload.RECOVERY_TIMEOUT,
+          () -> clients.connectSite(site).ingestBatch(readFile(history, upload), createOptions(upload, false, ATTEMPT_TIMEOUT)).isObject())) {
+        history.appendFailure("%s does not take its lost batch %d again".formatted(site, upload.index()));
+        return;
+      }
+    }
+  }
+
+  private static HttpRequest.BodyPublisher readFile(HistoryWriter history, Event.Upload upload) throws IOException {
+    return HttpRequest.BodyPublishers.ofFile(history.getDirectory().resolve(upload.file()));
+  }
+
+  private static IngestOptions createOptions(Event.Upload upload, boolean waitForAcknowledgement, Duration timeout) {
+    return new IngestOptions("batch-" + upload.index(), false, waitForAcknowledgement, timeout, List.of());
+  }
+
   /** Sets the site's mix delay to 0, since its last batch may find no other site's rows. */
   void acceptLoneMixes(Duration timeout) throws InterruptedException {
     hasMixDelay = true;
@@ -189,10 +214,8 @@ final class SiteUploader {
   private Optional<JsonNode> submitBatch(
       Event.Upload upload, boolean waitForAcknowledgement, Duration timeout)
       throws IOException, InterruptedException {
-    var body = HttpRequest.BodyPublishers.ofFile(history.getDirectory().resolve(upload.file()));
-    var options =
-        new IngestOptions(
-            "batch-" + upload.index(), false, waitForAcknowledgement, timeout, List.of());
+    var body = readFile(history, upload);
+    IngestOptions options = createOptions(upload, waitForAcknowledgement, timeout);
     long start = history.getTime();
     try {
       JsonNode receipt = clients.connectSite(site).ingestBatch(body, options);

@@ -1,4 +1,5 @@
 package org.ruvale.verification.history;
+import static java.util.Objects.requireNonNullElse;
 
 import static java.util.Objects.requireNonNull;
 
@@ -96,6 +97,22 @@ public final class VerifyCommand implements Callable<Integer> {
   List<FaultKind> faultKinds = List.of(FaultKind.values());
 
   @Option(
+      names = "--outages",
+      arity = "0..1",
+      split = ",",
+      paramLabel = "KIND",
+      converter = OrganizationConverter.class,
+      description =
+          "Instead of --faults and --seconds, cut off, kill and roll back one organization of each kind in turn: site, standby-site, aggregator, shuffler, linker, control, gateway (default: all).")
+  @Nullable List<OrganizationKind> outageKinds;
+
+  @Option(
+      names = "--aggregator-operators",
+      paramLabel = "N",
+      description = "3 or 4 (default: 3, and 4 with --outages).")
+  @Nullable Integer aggregatorOperatorCount;
+
+  @Option(
       names = "--concurrent-faults",
       paramLabel = "N",
       description =
@@ -132,6 +149,17 @@ public final class VerifyCommand implements Callable<Integer> {
     }
   }
 
+  static final class OrganizationConverter implements CommandLine.ITypeConverter<OrganizationKind> {
+    @Override
+    public OrganizationKind convert(String label) {
+      return Stream.of(OrganizationKind.values())
+          .filter(kind -> kind.getLabel().equals(label))
+          .findFirst()
+          .orElseThrow(
+              () -> new CommandLine.TypeConversionException("unknown organization kind '" + label + "'"));
+    }
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkUsage(
@@ -146,9 +174,21 @@ public final class VerifyCommand implements Callable<Integer> {
         "--sites must be at least 2, and --standby-sites from 0 to --sites");
     checkUsage(
         clusterDirectory != null
+            || outageKinds != null
             || !faultKinds.contains(FaultKind.CLOCK)
             || Testbed.findFaketimeLibrary().isPresent(),
         "the fault 'clock' needs libfaketime (Debian: apt-get install libfaketime); install it, or select other --faults");
+    if (outageKinds != null) {
+      outageKinds = outageKinds.isEmpty() ? List.of(OrganizationKind.values()) : outageKinds;
+      checkUsage(clusterDirectory == null, "--outages cannot inject faults into a --cluster");
+      checkUsage(
+          (standbySiteCount > 0 || !outageKinds.contains(OrganizationKind.STANDBY_SITE))
+              && (standbySiteCount < siteCount || !outageKinds.contains(OrganizationKind.SITE)),
+          "--standby-sites must leave a site of each kind that --outages names");
+      // The workload sizes its budgets by this time.
+      seconds = 2 * OutageRunner.MIN_OUTAGE.toSeconds() * outageKinds.size() * FaultInjection.OutageMode.values().length;
+      faultKinds = List.of();
+    }
     checkUsage(burstArrivalCount >= 0, "--burst must not be negative");
     Path directory =
         (outputDirectory == null
@@ -224,7 +264,15 @@ public final class VerifyCommand implements Callable<Integer> {
             .setMaxQueryEpsilon(Researchers.EXACT_EPSILON)
             .setPeriodEpsilonCap(Researchers.PERIOD_EPSILON_CAP)
             .setNetworkSetting(Role.CONTROL, "snapshot_entry_count", SNAPSHOT_ENTRY_COUNT);
-    population.sites().subList(0, standbySiteCount).forEach(options::enableStandbyShares);
+    List<String> standbySites = population.sites().subList(0, standbySiteCount);
+    standbySites.forEach(options::enableStandbyShares);
+    options.setAggregatorOperatorCount(requireNonNullElse(aggregatorOperatorCount, outageKinds == null ? 3 : 4));
+    if (outageKinds != null) {
+      options
+          .setOrganizationCount(Role.CONTROL, 3)
+          .setOrganizationCount(Role.GATEWAY, 2)
+          .setOrganizationCount(Role.SHUFFLER, 2);
+    }
     List<Role> growingRoles =
         faultKinds.contains(FaultKind.ADD_NODE) ? FaultKind.ADD_NODE.listRoles() : List.of();
     growingRoles.forEach(role -> options.setNodeCount(role, options.getNodeCount(role) + 1));
@@ -241,6 +289,7 @@ public final class VerifyCommand implements Callable<Integer> {
           testbed.startNode(node);
         }
         cluster.waitUntilReady(cluster.getNodes(), LocalCluster.START_TIMEOUT, _ -> {});
+        var faults = new FaultRunner(testbed, new FaultSchedule(seed, faultKinds, maxFaultCount), markers, history);
         createWorkload(testbed.getProvisionedCluster(), population, history)
             .recordHistory(
                 planted,
@@ -250,8 +299,7 @@ public final class VerifyCommand implements Callable<Integer> {
                     FaultInjection.saveBackup(node);
                   }
                 },
-                new FaultRunner(
-                    testbed, new FaultSchedule(seed, faultKinds, maxFaultCount), markers, history));
+outageKinds == null ? faults : new OutageRunner(faults, outageKinds, standbySites, seed));
       }
       LocalCluster cluster = LocalCluster.open(testbedDirectory);
       // A key rotation replaces all encodings. A linker's last write may be incomplete.

@@ -14,7 +14,9 @@ record Violation(Promise promise, String message) {
     /** No node sees values that its role must not see. */
     SEPARATION,
     /** Refusals are the documented ones, and the network serves again once faults end. */
-    RECOVERY;
+    RECOVERY,
+    /** The outage of one organization stops only what is documented. */
+    AVAILABILITY;
 
     @FormatMethod
     Violation createViolation(String format, Object... arguments) {

@@ -54,7 +54,7 @@ record Workload(
               + burstArrivalCount * duration.dividedBy(Researchers.BURST_INTERVAL));
       afterLoad.runAction();
 
-      history.printProgress("recording for " + duration.toSeconds() + " s");
+      history.printProgress("recording");
       AtomicBoolean running = new AtomicBoolean(true);
       observerTask.startTask(() -> {
         while (running.get()) {
