@@ -129,7 +129,7 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
   private ControlQuery reopenQuery(ControlQuery ended, ControlProject project) {
     try {
       checkAccess(ended, project);
-      new Restore(transaction)
+      new SkippedReplicas(transaction)
           .checkSitesRecovered(
               new Epochs(transaction).getEpoch(ended.getEpoch()), ended.getSitesList());
     } catch (ControlException refusal) {
@@ -203,7 +203,7 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
               .formatted(epochNumber, String.join(", ", excluded)),
           excluded);
     }
-    new Restore(transaction).checkSitesRecovered(epoch, sites);
+    new SkippedReplicas(transaction).checkSitesRecovered(epoch, sites);
     Checks.checkState(
         request.getSitesNamed()
             || epoch.getWatermarksList().stream()

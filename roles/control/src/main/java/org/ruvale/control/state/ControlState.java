@@ -185,7 +185,7 @@ public final class ControlState implements AutoCloseable {
   /** Returns whether the {@code expire} command in {@code entry} would change the state. */
   public synchronized boolean hasExpiredEntries(ControlLogEntry entry) {
     return new Ledger(beginTransaction()).expireEntries(entry)
-        || new Restore(beginTransaction())
+        || new SkippedReplicas(beginTransaction())
             .dropRemovedReplicas(entry, view.position().getIndex() + 1);
   }
 

@@ -49,7 +49,7 @@ record Ledger(Transaction transaction, QueryTable queries) {
       return query;
     }
     if (entry.getFormatVersion() >= Restore.FIRST_WITNESS_FORMAT_VERSION) {
-      new Restore(transaction).checkAdoptable(query);
+      new SkippedReplicas(transaction).checkAdoptable(query);
     }
     return queries.putQuery(
         query.toBuilder()

@@ -110,12 +110,12 @@ record Operations(Transaction transaction) {
         yield response;
       }
       case REPORT_WITNESS -> {
-        restore.recordWitness(request.getReportWitness(), caller, logIndex);
+        new Rollbacks(transaction).recordWitness(request.getReportWitness(), caller, logIndex);
         yield response;
       }
       case EXPIRE -> {
         ledger.expireEntries(entry);
-        restore.dropRemovedReplicas(entry, logIndex);
+        new SkippedReplicas(transaction).dropRemovedReplicas(entry, logIndex);
         yield response;
       }
       default ->

@@ -7,14 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.ruvale.controlclient.ControlException;
-import org.ruvale.controlclient.NetworkState;
 import org.ruvale.controlclient.QueryStates;
 import org.ruvale.controlclient.Restores;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.wire.ControlAdvanceRestore;
 import org.ruvale.wire.ControlAttempt;
-import org.ruvale.wire.ControlEpoch;
 import org.ruvale.wire.ControlLogEntry;
 import org.ruvale.wire.ControlPosition;
 import org.ruvale.wire.ControlProject;
@@ -22,14 +19,12 @@ import org.ruvale.wire.ControlQuery;
 import org.ruvale.wire.ControlRefundQuery;
 import org.ruvale.wire.ControlRegister;
 import org.ruvale.wire.ControlRequest;
-import org.ruvale.wire.ControlRequest.OperationCase;
 import org.ruvale.wire.ControlResetReport;
 import org.ruvale.wire.ControlRestore;
 import org.ruvale.wire.ControlRestore.Phase;
 import org.ruvale.wire.ControlRestoreReport;
 import org.ruvale.wire.ControlStoreResult;
 import org.ruvale.wire.ControlWatermark;
-import org.ruvale.wire.ControlWitness;
 import org.ruvale.wire.LedgerJournalEntry;
 
 /**
@@ -41,77 +36,15 @@ record Restore(Transaction transaction) {
   /** Entries of earlier formats adopt any query, and end the retention window at lost epochs. */
   static final int FIRST_WITNESS_FORMAT_VERSION = 4;
 
-  /** The commands that spend a budget, or extend the batches or epochs. */
-  private static final Set<OperationCase> HALTED_COMMANDS =
-      Set.of(
-          OperationCase.ADMIT_QUERY,
-          OperationCase.ADOPT_QUERY,
-          OperationCase.DEBIT_QUERY,
-          OperationCase.COMMIT_BATCH,
-          OperationCase.ACQUIRE_LEASE,
-          OperationCase.PUBLISH_EPOCH);
-
   /** Refuses a request that could spend a lost debit again, or reuse a lost epoch's number. */
   void checkAllowed(ControlRequest request) {
-    if (!HALTED_COMMANDS.contains(request.getOperationCase())) {
-      return;
-    }
-    ControlRestore restore = getRestore();
-    Checks.checkState(
-        restore.getRollbackWitness().isEmpty(),
-        ErrorCode.UNAVAILABLE,
-        "Control is halted: %s has witnessed log entry %d, which control has lost. An administrator must restore control; see docs/guides/restore.md",
-        restore.getRollbackWitness(),
-        restore.getWitnessedIndex());
+    new Rollbacks(transaction).checkNotHalted(request);
     if (request.hasAdmitQuery() || request.hasAcquireLease()) {
-      Phase phase = restore.getPhase();
+      Phase phase = getRestore().getPhase();
       Checks.checkState(
           phase == Phase.FINISHED || (phase == Phase.PUBLISHING && request.hasAcquireLease()),
           ErrorCode.UNAVAILABLE,
           "Control is being restored from a backup");
-    }
-  }
-
-  /**
-   * Halts the network if this history lacks the position of {@code witness}, unless a restore has
-   * begun since then.
-   */
-  void recordWitness(ControlWitness witness, String caller, long logIndex) {
-    ControlPosition seen = witness.getPosition();
-    if (seen.getIndex() <= ControlState.getLastIndex(transaction, seen.getProposer())) {
-      return;
-    }
-    ControlRestore restore = getRestore();
-    ControlRestore.Builder next =
-        restore.toBuilder()
-            .setWitnessedIndex(Math.max(getOpenWitnessedIndex(restore), seen.getIndex()));
-    if (witness.getTimeMillis() > restore.getBeginTimeMillis()) {
-      putRestore(next.setRollbackWitness(caller), logIndex);
-    } else if (restore.getPhase() == Phase.COLLECTING) {
-      putRestore(next, logIndex);
-    }
-  }
-
-  /** Returns the witnessed index, or 0 if a finished restore has accounted for it. */
-  private static long getOpenWitnessedIndex(ControlRestore restore) {
-    return restore.getPhase() == Phase.FINISHED && restore.getRollbackWitness().isEmpty()
-        ? 0
-        : restore.getWitnessedIndex();
-  }
-
-  /**
-   * Refuses to resume a query from before a restore while a site's denial may be lost. The query
-   * stays open, and so keeps its epoch. A denial that has been recovered refuses it too.
-   */
-  void checkAdoptable(ControlQuery query) {
-    ControlRestore restore = getRestore();
-    if (query.getAttempt() < restore.getBeginIndex()) {
-      Checks.checkState(
-          restore.getPhase() != Phase.COLLECTING,
-          ErrorCode.UNAVAILABLE,
-          "Control is being restored from a backup");
-      checkSitesRecovered(new Epochs(transaction).getEpoch(query.getEpoch()), query.getSitesList());
-      new Registers(transaction).checkSitePolicies(query.getProject(), query.getSitesList());
     }
   }
 
@@ -148,7 +81,7 @@ record Restore(Transaction transaction) {
                 .setPhase(Phase.COLLECTING)
                 .setBeginIndex(logIndex)
                 .setBeginTimeMillis(entry.getTimeMillis())
-                .setWitnessedIndex(getOpenWitnessedIndex(restore))
+                .setWitnessedIndex(Rollbacks.getOpenWitnessedIndex(restore))
                 .setBackupEpoch(new Epochs(transaction).getLatestNumber())
                 .setHighestEpoch(restore.getHighestEpoch())
                 // A node proves these only once, and a later backup contains the earlier one.
@@ -280,38 +213,11 @@ record Restore(Transaction transaction) {
     }
   }
 
-  /**
-   * Refuses a query of sites whose policy may be lost, or whose batches since the backup {@code
-   * epoch} may lack, although an earlier epoch had them.
-   */
-  void checkSitesRecovered(ControlEpoch epoch, List<String> sites) {
-    ControlRestore restore = getRestore();
-    boolean needsLostBatches =
-        epoch.getNumber() > restore.getBackupEpoch()
-            || epoch.getNumber() == new Epochs(transaction).getLatestNumber();
-    List<String> missing =
-        sites.stream()
-            .filter(site ->
-                restore.getSitesByMissingReplicaMap().containsValue(site)
-                    || (needsLostBatches
-                        && NetworkState.findFirstIncompleteBatch(
-                                NetworkState.getWatermark(epoch, site))
-                            < restore.getLateBatchCountsOrDefault(site, 0)))
-            .toList();
-    if (!missing.isEmpty()) {
-      throw new ControlException(
-          ErrorCode.SITE_UNAVAILABLE,
-          "Control was restored without a replica of %s, so it may lack a denial, and epoch %d batches that were published. List the other sites under `sites`, or wait until the skipped replicas are reset, or removed and their replacements run, and an epoch has all their batches"
-              .formatted(String.join(", ", missing), epoch.getNumber()),
-          missing);
-    }
-  }
-
   void recordReport(ControlRestoreReport report, ControlLogEntry entry, long logIndex) {
     ControlRestore restore = getRestore();
     String node = entry.getCallerName();
     if (isLate(restore, entry)) {
-      recordLateReport(restore, node, logIndex);
+      new SkippedReplicas(transaction).recordLateReport(restore, node, logIndex);
       return;
     }
     checkCollecting(restore);
@@ -367,64 +273,18 @@ record Restore(Transaction transaction) {
     }
   }
 
-  /**
-   * Stops waiting for the skipped replicas that the description no longer has, and returns whether
-   * there were any. Their sites' unreported replicas are awaited instead, since these may start
-   * from a backup of a removed one. Entries of earlier releases name no nodes.
-   */
-  boolean dropRemovedReplicas(ControlLogEntry entry, long logIndex) {
-    List<String> removed =
-        getRestore().getSitesByMissingReplicaMap().keySet().stream()
-            .filter(replica ->
-                entry.getDescribedNodesCount() > 0
-                    && !entry.getDescribedNodesList().contains(replica))
-            .sorted()
-            .toList();
-    removed.forEach(replica -> replaceMissingReplica(replica, entry, logIndex));
-    return !removed.isEmpty();
-  }
-
-  private void replaceMissingReplica(String removed, ControlLogEntry entry, long logIndex) {
-    ControlRestore restore = getRestore();
-    String site = restore.getSitesByMissingReplicaOrThrow(removed);
-    ControlRestore.Builder next =
-        restore.toBuilder()
-            .removeSitesByMissingReplica(removed)
-            .putLateBatchCounts(site, new BatchLog(transaction).getHead(site).getBatchCount());
-    for (String replica : entry.getDescribedNodesList()) {
-      if (site.equals(entry.getSitesByDescribedReplicaMap().get(replica))
-          && !restore.getReportedNodesList().contains(replica)) {
-        next.putSitesByMissingReplica(replica, site);
-        if (!restore.getSkippedNodesList().contains(replica)) {
-          next.addSkippedNodes(replica);
-        }
-      }
-    }
-    putRestore(next, logIndex);
-  }
-
-  private void recordLateReport(ControlRestore restore, String node, long logIndex) {
-    ControlRestore.Builder next = restore.toBuilder().addReportedNodes(node);
-    String site = restore.getSitesByMissingReplicaMap().get(node);
-    if (site != null) {
-      next.putLateBatchCounts(site, new BatchLog(transaction).getHead(site).getBatchCount())
-          .removeSitesByMissingReplica(node);
-    }
-    putRestore(next, logIndex);
-  }
-
   private static boolean isLate(ControlRestore restore, ControlLogEntry entry) {
     return entry.getFormatVersion() >= ProjectCopies.FIRST_FORMAT_VERSION
         && restore.getPhase() != Phase.COLLECTING
         && Restores.awaitsReport(restore, entry.getCallerName());
   }
 
-  private ControlRestore getRestore() {
+  ControlRestore getRestore() {
     return Restores.parseRestore(
         new Registers(transaction).getRegister(Restores.REGISTER_KEY).getValue());
   }
 
-  private void putRestore(ControlRestore.Builder restore, long logIndex) {
+  void putRestore(ControlRestore.Builder restore, long logIndex) {
     Registers registers = new Registers(transaction);
     ControlRegister write =
         registers.getRegister(Restores.REGISTER_KEY).toBuilder()
