@@ -2,7 +2,6 @@ package org.ruvale.shuffler.epoch;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -17,17 +16,13 @@ import org.ruvale.node.Failpoints;
 import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
-import org.ruvale.shuffler.ledger.UndisclosedWithdrawals;
 import org.ruvale.shuffler.linkers.LinkJob;
 import org.ruvale.shuffler.linkers.LinkerClient;
-import org.ruvale.shuffler.linkers.ShardRepairer;
-import org.ruvale.shuffler.linkers.Shards;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.mix.SiteClient;
 import org.ruvale.shuffler.mix.SiteUnavailableException;
 import org.ruvale.wire.ControlRegister;
-import org.ruvale.wire.ShufflerGeneration;
 import org.ruvale.wire.ShufflerPlan;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class EpochPublisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(EpochPublisher.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-  private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
 
   /** After failing for so many leases the holder resigns: its own links or disk may be at fault. */
@@ -52,7 +46,7 @@ public final class EpochPublisher {
   private final Acknowledger acknowledger;
   private final EpochBuilder builder;
   private final EpochCommitter committer;
-  private final ShardRepairer repairer;
+  private final ShardMonitor shards;
   private final BackgroundLinkage background;
   private final QualityMonitor quality;
   private final EpochMaintenance maintenance;
@@ -66,9 +60,6 @@ public final class EpochPublisher {
 
   private boolean resigning;
   private boolean clustersInconsistent;
-  private boolean shardsAvailable = true;
-  private long shardsSeenNanos = System.nanoTime();
-  private long lastRepairNanos = System.nanoTime() - REPAIR_INTERVAL.toNanos();
 
   public EpochPublisher(ShufflerContext context, long leaseToken) {
     this.context = context;
@@ -86,8 +77,7 @@ public final class EpochPublisher {
             new ModelSelector(linkers),
             context.status());
     committer = new EpochCommitter(context, leaseToken);
-    repairer =
-        new ShardRepairer(linkers, Duration.ofSeconds(context.getSettings().linkerGraceSeconds()));
+    shards = new ShardMonitor(context, linkers);
     background = new BackgroundLinkage(context, builder);
     quality =
         new QualityMonitor(builder.withWorkerFraction(BackgroundLinkage.WORKER_FRACTION).models());
@@ -102,7 +92,7 @@ public final class EpochPublisher {
 
   /** Runs until the thread is interrupted, the lease is lost, or another shuffler may do better. */
   public void publishEpochs() throws InterruptedException {
-    try (repairer;
+    try (shards;
         background;
         maintenance;
         acknowledger) {
@@ -138,7 +128,7 @@ public final class EpochPublisher {
           .listUnpublishedDigests()
           .ifPresent(context.unpublishedFiles()::releaseFilesExcept);
     }
-    repairShards(current.generation());
+    shards.repairShards(current.generation(), background.getUnpublishedGenerations());
     NetworkState state = control.getState();
     Optional<ControlRegister> floorWrite = LinkageRegisters.createRestoreFloorWrite(state);
     if (floorWrite.isPresent()) {
@@ -154,7 +144,7 @@ public final class EpochPublisher {
             && !backlog.isBelowRestoreFloor()
             && !backlog.changesExcludedRows()
             && !background.isPublishedKeyRefused()
-            && (shardsAvailable || !context.isLost(Role.LINKER, shardsSeenNanos));
+            && !shards.areLost();
     context.status().setValue("relink_required", usable ? 0 : 1);
     resigning = peers.isHandoverDue(listAwaitedNodes(current, backlog, usable));
     if (resigning) {
@@ -172,15 +162,15 @@ public final class EpochPublisher {
       publishRelink(current, result.get(), backlog);
       return;
     }
-    if (!usable || (shardsAvailable && base.getPosition().getMixCount() > 0)) {
+    if (!usable || (shards.areAvailable() && base.getPosition().getMixCount() > 0)) {
       background.startDueTask(current, backlog, usable);
     }
-    if (usable && shardsAvailable) {
+    if (usable && shards.areAvailable()) {
       maintenance.advanceTasks(current, !background.hasTask());
     }
     Optional<EpochPlanner.Cut> cut = usable ? planner.planEpoch() : Optional.empty();
     if (cut.isPresent()
-        && (shardsAvailable || hasOnlyWithdrawals(planner, cut.get()))
+        && (shards.areAvailable() || hasOnlyWithdrawals(planner, cut.get()))
         && System.nanoTime() - nextCutNanos >= 0) {
       buildEpoch(current, planner, cut.get());
       return;
@@ -217,6 +207,7 @@ public final class EpochPublisher {
         LOGGER.warn("No live shuffler has some files of epoch {}", current.epoch().getNumber());
         current = current.discardLostState(context, peers.hasLayoutFiles());
         setPublished(current);
+        shards.restartWait();
       }
       if (current.hasLedger()
           || !peers.hasAllFiles()
@@ -228,6 +219,7 @@ public final class EpochPublisher {
     current = PublishedState.loadLatest(context);
     loadedAtNanos = System.nanoTime();
     setPublished(current);
+    shards.restartWait();
     return current;
   }
 
@@ -246,7 +238,7 @@ public final class EpochPublisher {
             .map(NodeDescriptor::name);
     Stream<String> linkers =
         context.listNodes(Role.LINKER).stream()
-            .filter(linker -> !shardsAvailable && !context.health().isLive(linker));
+            .filter(linker -> !shards.areAvailable() && !context.health().isLive(linker));
     return Stream.concat(replicas, linkers).toList();
   }
 
@@ -278,7 +270,8 @@ public final class EpochPublisher {
   private void runPlan(PublishedState current, EpochPlanner planner, EpochPlanner.Cut cut)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    Generation base = shardsAvailable ? prepareEncodings(current, planner, cut) : planner.base();
+    Generation base =
+        shards.areAvailable() ? prepareEncodings(current, planner, cut) : planner.base();
     ShufflerPlan plan = cut.plan().toBuilder().setBlocks(base.state().getBlocks()).build();
 
     long mixStartNanos = System.nanoTime();
@@ -300,16 +293,15 @@ public final class EpochPublisher {
     Failpoints.blockThread("shuffler.epoch-mixed");
 
     Draft draft =
-        shardsAvailable
+        shards.areAvailable()
             ? builder.linkMixedRows(
                 base, current.viewId(), mixed.discloseWithdrawals(plan.getMaxDisclosedCountsMap()))
             : EpochBuilder.removeWithdrawnRows(base, current.viewId(), mixed);
 
-    long previouslySeenNanos = shardsSeenNanos;
     publishDraft(current, draft, plan, planner.backlog());
-    if (!shardsAvailable) {
-      // An epoch without linkers does not restart the wait for their shards.
-      shardsSeenNanos = previouslySeenNanos;
+    // An epoch without linkers does not restart the wait for their shards.
+    if (shards.areAvailable()) {
+      shards.restartWait();
     }
     LOGGER.info(
         "Published epoch {} with {} new records in {} ms",
@@ -362,7 +354,8 @@ public final class EpochPublisher {
     LOGGER.info(
         "Published epoch {}, which completes a refit or relink", current.epoch().getNumber() + 1);
     clustersInconsistent = false;
-    lastRepairNanos -= REPAIR_INTERVAL.toNanos();
+    shards.restartWait();
+    shards.expireCheck();
   }
 
   private void publishDraft(PublishedState current, Draft draft, ShufflerPlan plan, Backlog backlog)
@@ -387,37 +380,6 @@ public final class EpochPublisher {
   private void setPublished(PublishedState state) {
     published = state;
 
-    shardsSeenNanos = System.nanoTime();
-    ShufflerGeneration generation = state.generation().state();
-    context.status().setValue("key_version", generation.getKeyVersion());
-    context.status().setValue("narrow_blocks", generation.getBlocks().getNarrow() ? 1 : 0);
-    context.status().setValue("stale_blocks", generation.getHasStaleBlocks() ? 1 : 0);
-    context
-        .status()
-        .setValue(
-            "undisclosed_withdrawals",
-            generation.getRemovalCount()
-                - new UndisclosedWithdrawals(generation).listDisclosedRemovals().cardinality());
-    context.status().setValue("model_version", state.epoch().getModelVersion());
-    context.status().setValue("epoch", state.epoch().getNumber());
-    context.status().reportClusters(state.editor().listSegments(), quality.getQuality(generation));
-  }
-
-  private void repairShards(Generation generation) throws IOException, InterruptedException {
-    if (generation.getPosition().getMixCount() == 0) {
-      shardsAvailable = !builder.linkers().listLiveLinkers().isEmpty();
-    } else if (System.nanoTime() - lastRepairNanos >= REPAIR_INTERVAL.toNanos()) {
-      Collection<Long> masks =
-          repairer
-              .repairShards(generation.getPosition(), background.getUnpublishedGenerations())
-              .values();
-      lastRepairNanos = System.nanoTime();
-      context.status().setValue("under_replicated_shards", Shards.countShardsBelow(2, masks));
-      boolean wasAvailable = shardsAvailable;
-      shardsAvailable = Shards.countShardsBelow(1, masks) == 0;
-      if (wasAvailable) {
-        shardsSeenNanos = lastRepairNanos;
-      }
-    }
+    context.status().reportEpoch(state, quality.getQuality(state.generation().state()));
   }
 }

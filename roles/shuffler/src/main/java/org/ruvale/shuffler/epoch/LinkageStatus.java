@@ -10,7 +10,9 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.ruvale.controlclient.EpochSchedule;
 import org.ruvale.shuffler.layout.StoredSegment;
+import org.ruvale.shuffler.ledger.UndisclosedWithdrawals;
 import org.ruvale.trace.Trace;
+import org.ruvale.wire.ShufflerGeneration;
 import org.ruvale.wire.ShufflerQuality;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +67,20 @@ public final class LinkageStatus {
     Duration duration = new Trace("epoch", startNanos).endPhase(phase);
     metrics.timer("ruvale.shuffler.phase", "phase", phase).record(duration);
     return duration.toMillis();
+  }
+
+  void reportEpoch(PublishedState state, ShufflerQuality quality) {
+    ShufflerGeneration generation = state.generation().state();
+    setValue("key_version", generation.getKeyVersion());
+    setValue("narrow_blocks", generation.getBlocks().getNarrow() ? 1 : 0);
+    setValue("stale_blocks", generation.getHasStaleBlocks() ? 1 : 0);
+    setValue(
+        "undisclosed_withdrawals",
+        generation.getRemovalCount()
+            - new UndisclosedWithdrawals(generation).listDisclosedRemovals().cardinality());
+    setValue("model_version", state.epoch().getModelVersion());
+    setValue("epoch", state.epoch().getNumber());
+    reportClusters(state.editor().listSegments(), quality);
   }
 
   /** Reports the published persons and their quality, and logs why the alarm is on. */
