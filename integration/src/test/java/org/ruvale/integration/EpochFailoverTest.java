@@ -1,7 +1,4 @@
 package org.ruvale.integration;
-import org.ruvale.verification.NodeConnection;
-import org.ruvale.shuffler.files.ShufflerFiles;
-import org.ruvale.wire.LayoutManifest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.PublishedPersons.readPersons;
@@ -32,10 +29,13 @@ import org.ruvale.config.ConfigFiles;
 import org.ruvale.config.Role;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.node.Failpoints;
+import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.linkers.Shards;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;
+import org.ruvale.verification.NodeConnection;
 import org.ruvale.verification.evaluation.LinkReader;
+import org.ruvale.wire.LayoutManifest;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -58,7 +58,7 @@ class EpochFailoverTest {
             "epochs",
             TestCluster.createOptions()
                 .setExpectedPeople(1_000_000)
-.setOrganizationCount(Role.SHUFFLER, 2)
+                .setOrganizationCount(Role.SHUFFLER, 2)
                 .setNodeCount(Role.AGGREGATOR, 1)
                 .setNodeCount(Role.GATEWAY, 1)
                 .setNetworkSetting(Role.SHUFFLER, "lease_seconds", 2)
@@ -361,7 +361,8 @@ class EpochFailoverTest {
       assertThat(upload.get(2, TimeUnit.MINUTES).path("epoch").asLong()).isEqualTo(epoch + 1);
       LayoutManifest manifest;
       try (var shuffler = new NodeConnection(cluster.local, Role.SHUFFLER)) {
-        manifest = LayoutManifest.parseFrom(shuffler.getControl().readState().latestEpoch().getLayout());
+        manifest =
+            LayoutManifest.parseFrom(shuffler.getControl().readState().latestEpoch().getLayout());
       }
       wipeNodes(holderName);
       Path files = holder.getDirectory().getDataDirectory().resolve(ShufflerFiles.DIRECTORY_NAME);
@@ -371,7 +372,8 @@ class EpochFailoverTest {
           () ->
               Stream.of(manifest.getSegmentDigestsList(), manifest.getTombstoneDigestsList())
                   .flatMap(List::stream)
-                  .allMatch(digest -> Files.exists(files.resolve(ShufflerFiles.getFileName(digest)))));
+                  .allMatch(
+                      digest -> Files.exists(files.resolve(ShufflerFiles.getFileName(digest)))));
     } finally {
       cluster.startNodes(peer);
       cluster.local.start(workers, TIMEOUT, _ -> {});

@@ -1,14 +1,13 @@
 package org.ruvale.integration;
-import org.ruvale.wire.ControlBatch;
-import com.google.common.collect.ImmutableMultiset;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.ruvale.integration.TestCluster.waitUntil;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -50,6 +49,7 @@ import org.ruvale.shuffler.epoch.LinkageRegisters;
 import org.ruvale.verification.NodeConnection;
 import org.ruvale.verification.evaluation.LinkReader;
 import org.ruvale.verification.oracle.EpochLinks;
+import org.ruvale.wire.ControlBatch;
 import org.ruvale.wire.ControlEpoch;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -80,7 +80,7 @@ class EpochScheduleTest {
             TestCluster.createOptions()
                 .setSites(SITES)
                 .setEpochInterval(PAUSED_INTERVAL)
-.setOrganizationCount(Role.SHUFFLER, 2)
+                .setOrganizationCount(Role.SHUFFLER, 2)
                 .setNodeCount(Role.AGGREGATOR, 1)
                 .setNodeCount(Role.CONTROL, 3)
                 .setNodeCount(Role.GATEWAY, 1)
@@ -132,7 +132,10 @@ class EpochScheduleTest {
   void checkThatEveryRecordIsLinkedOnce() throws Exception {
     long epoch = cluster.admin.waitUntilPublished(TIMEOUT);
     assertThat(LongStream.of(countLinkedRows(epoch)).sum()).isEqualTo(liveRecordCount);
-    waitUntil("two copies of each published file, and no other", TIMEOUT, EpochScheduleTest::hasExactArchive);
+    waitUntil(
+        "two copies of each published file, and no other",
+        TIMEOUT,
+        EpochScheduleTest::hasExactArchive);
   }
 
   private static boolean hasExactArchive() throws IOException {
@@ -420,7 +423,8 @@ class EpochScheduleTest {
     pauseEpochs();
     JsonNode batch = ingestUsualBatches();
     ingestBatch("registry", 15);
-    killNodes("registry-1", "registry-2", "hospital-1", "hospital-2", "linker-1", "linker-2", "linker-3");
+    killNodes(
+        "registry-1", "registry-2", "hospital-1", "hospital-2", "linker-1", "linker-2", "linker-3");
     for (NodeProcess linker : cluster.local.getNodes(Role.LINKER)) {
       MoreFiles.deleteRecursively(linker.getDirectory().getDataDirectory());
     }

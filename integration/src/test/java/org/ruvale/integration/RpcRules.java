@@ -56,7 +56,10 @@ final class RpcRules {
           new Rule(Role.SITE, StorageServiceGrpc.getServiceDescriptor(), Role.SITE),
           new Rule(Role.SHUFFLER, LayoutServiceGrpc.getServiceDescriptor(), Role.AGGREGATOR),
           new Rule(Role.AGGREGATOR, LayoutServiceGrpc.getServiceDescriptor(), Role.AGGREGATOR),
-          new Rule(Role.AGGREGATOR, List.of(LayoutServiceGrpc.getFetchLayoutFileMethod()), Role.SHUFFLER),
+          new Rule(
+              Role.AGGREGATOR,
+              List.of(LayoutServiceGrpc.getFetchLayoutFileMethod()),
+              Role.SHUFFLER),
           new Rule(Role.SHUFFLER, StorageServiceGrpc.getServiceDescriptor(), Role.SHUFFLER),
           new Rule(Role.SHUFFLER, ShufflerTaskServiceGrpc.getServiceDescriptor(), Role.SHUFFLER),
           new Rule(Role.LINKER, LinkerServiceGrpc.getServiceDescriptor(), Role.SHUFFLER),
@@ -79,7 +82,8 @@ final class RpcRules {
       NodeDescriptor server = network.getNodes(rule.server).getFirst();
       boolean isWithinOrganization =
           (server.role() == Role.SITE && caller.role() == Role.SITE)
-              || (server.role() == Role.AGGREGATOR && rule.caller == Role.AGGREGATOR
+              || (server.role() == Role.AGGREGATOR
+                  && rule.caller == Role.AGGREGATOR
                   && rule.methods.contains(LayoutServiceGrpc.getFetchLayoutFileMethod()))
               || rule.methods.contains(AggregatorRowServiceGrpc.getReadRowsMethod());
       if (caller.role() != rule.caller
@@ -91,10 +95,14 @@ final class RpcRules {
     }
   }
 
-  private static boolean isAllowedByOtherRule(Rule rule, MethodDescriptor<?, ?> method, NodeDescriptor caller) {
+  private static boolean isAllowedByOtherRule(
+      Rule rule, MethodDescriptor<?, ?> method, NodeDescriptor caller) {
     return caller.role() != rule.caller
         && RULES.stream()
-            .anyMatch(other -> other.server == rule.server && other.caller == caller.role() && other.methods.contains(method));
+            .anyMatch(other ->
+                other.server == rule.server
+                    && other.caller == caller.role()
+                    && other.methods.contains(method));
   }
 
   private static <T> void assertRefused(

@@ -1,8 +1,6 @@
 package org.ruvale.shuffler;
 
 import com.google.common.collect.Maps;
-import com.google.crypto.tink.InsecureSecretKeyAccess;
-import com.google.crypto.tink.util.SecretBytes;
 import io.grpc.Server;
 import io.grpc.inprocess.InProcessServerBuilder;
 import io.grpc.stub.StreamObserver;
@@ -44,11 +42,8 @@ final class InProcessShuffler implements AutoCloseable {
                 name,
                 () -> Maps.toMap(peers, health::getChannel)),
             new ShufflerPool(name, () -> peers, _ -> "shuffler", health));
-    MixTasks.registerHandlers(
-        files,
-        sites,
-        
-        dataDirectory.resolve("scratch"));
+    MixTasks.registerHandlers(files, sites, dataDirectory.resolve("scratch"));
+
     LedgerTasks.registerHandlers(files);
     SegmentTasks.registerHandlers(files);
     server =

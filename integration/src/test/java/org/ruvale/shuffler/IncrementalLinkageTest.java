@@ -380,7 +380,6 @@ class IncrementalLinkageTest {
     }
   }
 
-
   @Test
   void mixOfTheLargestEncodingsFitsInOneMessage() {
     var settings =

@@ -278,7 +278,12 @@ class HistoryCheckerTest {
 
   private static Event.Answer replaceBody(Event.Answer answer, String body) {
     return new Event.Answer(
-        answer.start(), answer.end(), answer.submission(), answer.timeoutMillis(), answer.outcome(), body);
+        answer.start(),
+        answer.end(),
+        answer.submission(),
+        answer.timeoutMillis(),
+        answer.outcome(),
+        body);
   }
 
   private static History editEvents(UnaryOperator<Event> edit) {

@@ -58,7 +58,8 @@ final class ClusterInitCommand implements Callable<Integer> {
   @Option(
       names = "--organizations",
       paramLabel = "ROLE=N",
-      description = "Divide the nodes of control, gateway or shuffler among N organizations: ROLE-a, ROLE-b, and so on.")
+      description =
+          "Divide the nodes of control, gateway or shuffler among N organizations: ROLE-a, ROLE-b, and so on.")
   Map<Role, Integer> organizationCounts = new LinkedHashMap<>();
 
   @Option(

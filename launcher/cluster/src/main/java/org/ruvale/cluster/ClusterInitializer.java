@@ -105,7 +105,8 @@ final class ClusterInitializer {
         for (int number = 1; number <= requireNonNull(options.nodeCounts.get(role)); number++) {
           int count = options.organizationCounts.getOrDefault(role, 1);
           String suffix = count == 1 ? "" : "-" + (char) ('a' + (number - 1) % count);
-          nodes.add(new NodeDescriptor(organization + "-" + number, role, organization + suffix, "", 0));
+          nodes.add(
+              new NodeDescriptor(organization + "-" + number, role, organization + suffix, "", 0));
         }
       }
     }

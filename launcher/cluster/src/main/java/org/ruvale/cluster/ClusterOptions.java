@@ -1,5 +1,4 @@
 package org.ruvale.cluster;
-import java.util.Set;
 
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -100,9 +100,13 @@ public final class ClusterOptions {
     return this;
   }
 
-  /** Divides the nodes of control, the gateways or the shufflers among {@code count} organizations. */
+  /**
+   * Divides the nodes of control, the gateways or the shufflers among {@code count} organizations.
+   */
   public ClusterOptions setOrganizationCount(Role role, int count) {
-    if (!Set.of(Role.CONTROL, Role.GATEWAY, Role.SHUFFLER).contains(role) || count < 1 || count > MAX_ORGANIZATION_COUNT) {
+    if (!Set.of(Role.CONTROL, Role.GATEWAY, Role.SHUFFLER).contains(role)
+        || count < 1
+        || count > MAX_ORGANIZATION_COUNT) {
       throw new ConfigException(
           "the count of %s organizations is %d, expected 1 to %d for control, gateway or shuffler"
               .formatted(role.getLabel(), count, MAX_ORGANIZATION_COUNT));

@@ -1,10 +1,10 @@
 package org.ruvale.config;
-import java.util.function.Function;
-import java.util.Set;
 
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The rules for which organizations run control, the gateways and the shufflers. */
@@ -56,7 +56,8 @@ public final class Placement {
         .toList();
   }
 
-  private static Stream<String> describeOnlyOperator(NetworkConfig network, Role role, String work) {
+  private static Stream<String> describeOnlyOperator(
+      NetworkConfig network, Role role, String work) {
     Set<String> organizations = countNodes(network, role).elementSet();
     return organizations.stream()
         .filter(_ -> organizations.size() == 1)

@@ -106,7 +106,9 @@ public final class AggregatorNode implements RoleServer {
             AggregatorSettings.computeHeapBytes(settings.rowCachePercent()),
             standby::hasShares);
     follower = new EpochFollower(control, layouts, this::getHomeShard, this::connectToSites);
-    layoutIndexService = new LayoutIndexService(layouts, layoutStorage.getFiles(), this::getHomeShard, computeThreads);
+    layoutIndexService =
+        new LayoutIndexService(
+            layouts, layoutStorage.getFiles(), this::getHomeShard, computeThreads);
     context
         .metrics()
         .gauge("ruvale.aggregator.indexed.slots", layouts, LayoutCache::countIndexedSlots);

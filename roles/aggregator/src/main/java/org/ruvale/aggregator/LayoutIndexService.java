@@ -1,12 +1,11 @@
 package org.ruvale.aggregator;
-import io.grpc.Status;
-import java.io.IOException;
-import org.ruvale.aggregator.layout.StoredLayouts;
-import org.ruvale.wire.AggregatorStoreFileRequest;
 
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.ruvale.aggregator.layout.StoredLayouts;
 import org.ruvale.config.Role;
 import org.ruvale.engine.layout.LayoutCache;
 import org.ruvale.engine.layout.Shard;
@@ -15,16 +14,21 @@ import org.ruvale.rpc.ResponseStreams;
 import org.ruvale.wire.AggregatorIndexRequest;
 import org.ruvale.wire.AggregatorIndexResponse;
 import org.ruvale.wire.AggregatorLayoutServiceGrpc;
+import org.ruvale.wire.AggregatorStoreFileRequest;
 import org.ruvale.wire.ControlEpoch;
 
-/** Indexes a layout's large new segments, or stores the second copy of its files, before the shuffler publishes its epoch. */
+/**
+ * Indexes a layout's large new segments, or stores the second copy of its files, before the
+ * shuffler publishes its epoch.
+ */
 final class LayoutIndexService extends AggregatorLayoutServiceGrpc.AggregatorLayoutServiceImplBase {
   private final LayoutCache layouts;
   private final StoredLayouts files;
   private final Supplier<Shard> homeShard;
   private final Executor executor;
 
-  LayoutIndexService(LayoutCache layouts, StoredLayouts files, Supplier<Shard> homeShard, Executor executor) {
+  LayoutIndexService(
+      LayoutCache layouts, StoredLayouts files, Supplier<Shard> homeShard, Executor executor) {
     this.layouts = layouts;
     this.files = files;
     this.homeShard = homeShard;
@@ -34,7 +38,7 @@ final class LayoutIndexService extends AggregatorLayoutServiceGrpc.AggregatorLay
   static AccessPolicy createAccessPolicy() {
     return new AccessPolicy()
         .allow(AggregatorLayoutServiceGrpc.getIndexLayoutMethod(), Role.SHUFFLER)
-.allow(AggregatorLayoutServiceGrpc.getStoreLayoutFileMethod(), Role.SHUFFLER);
+        .allow(AggregatorLayoutServiceGrpc.getStoreLayoutFileMethod(), Role.SHUFFLER);
   }
 
   @Override

@@ -1,6 +1,4 @@
 package org.ruvale.shuffler;
-import org.ruvale.shuffler.epoch.CiphertextArchive;
-import org.ruvale.config.NodeDescriptor;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
@@ -14,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.Restores;
@@ -21,6 +20,7 @@ import org.ruvale.node.Loops;
 import org.ruvale.node.NodeContext;
 import org.ruvale.node.RoleServer;
 import org.ruvale.rpc.AccessPolicy;
+import org.ruvale.shuffler.epoch.CiphertextArchive;
 import org.ruvale.shuffler.epoch.FileReconciler;
 import org.ruvale.shuffler.epoch.LinkageStatus;
 import org.ruvale.shuffler.epoch.ShufflerContext;
@@ -76,7 +76,10 @@ public final class ShufflerNode implements RoleServer {
     ControlClient control = ControlClient.create(node);
     ShufflerPool pool =
         new ShufflerPool(
-            node.self().name(), () -> ShufflerContext.listOtherNodes(node, Role.SHUFFLER), name -> node.network().findNode(name).map(NodeDescriptor::organization).orElse(""), health);
+            node.self().name(),
+            () -> ShufflerContext.listOtherNodes(node, Role.SHUFFLER),
+            name -> node.network().findNode(name).map(NodeDescriptor::organization).orElse(""),
+            health);
     ShufflerFiles files = new ShufflerFiles(store, pool);
     SiteClient sites =
         new SiteClient(node::network, control::getState, health, Ticker.systemTicker());
@@ -90,8 +93,7 @@ public final class ShufflerNode implements RoleServer {
             sites,
             new UnpublishedBatches(control::listBatches),
             new LinkageStatus(node.metrics()));
-    MixTasks.registerHandlers(
-        files, sites, context.getScratchDirectory());
+    MixTasks.registerHandlers(files, sites, context.getScratchDirectory());
     LedgerTasks.registerHandlers(files);
     SegmentTasks.registerHandlers(files);
     CiphertextTasks ciphertextTasks = new CiphertextTasks(files, sites);

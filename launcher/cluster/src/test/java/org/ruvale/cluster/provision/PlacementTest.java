@@ -132,7 +132,8 @@ class PlacementTest {
   @Test
   void warnsUntilTheShufflersAreAtTwoOrganizations() throws IOException {
     admitNodes(Role.CONTROL, "a b c");
-    assertThat(Placement.listWarnings(readNetwork())).anyMatch(text -> text.contains("every shuffler"));
+    assertThat(Placement.listWarnings(readNetwork()))
+        .anyMatch(text -> text.contains("every shuffler"));
     admitNodes(Role.SHUFFLER, "b");
     assertThat(Placement.listWarnings(readNetwork())).noneMatch(text -> text.contains("shuffler"));
   }

@@ -25,7 +25,10 @@ final class Tile {
   static final int WORD_COUNT = SIZE / Long.SIZE;
 
   /** A vector may not be wider than one element of each stripe. */
-  static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED.length() <= STRIPE_COUNT ? IntVector.SPECIES_PREFERRED : IntVector.SPECIES_512;
+  static final VectorSpecies<Integer> SPECIES =
+      IntVector.SPECIES_PREFERRED.length() <= STRIPE_COUNT
+          ? IntVector.SPECIES_PREFERRED
+          : IntVector.SPECIES_512;
 
   /** Moves bit i of a broadcast integer to the sign of lane i. */
   private static final IntVector SIGN_SHIFTS =

@@ -1,11 +1,11 @@
 package org.ruvale.aggregator.layout;
-import org.ruvale.config.Role;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import org.ruvale.config.Role;
 import org.ruvale.rpc.AccessPolicy;
 import org.ruvale.rpc.ResponseStreams;
 import org.ruvale.security.Principal;
@@ -14,7 +14,10 @@ import org.ruvale.wire.ShufflerFileChunk;
 import org.ruvale.wire.ShufflerFileRequest;
 import org.ruvale.wire.ShufflerRangesRequest;
 
-/** Serves this worker's stored layout files to its operator's other workers, as a shuffler does, and to a shuffler that has lost them. */
+/**
+ * Serves this worker's stored layout files to its operator's other workers, as a shuffler does, and
+ * to a shuffler that has lost them.
+ */
 final class PeerLayoutService extends LayoutServiceGrpc.LayoutServiceImplBase {
   private static final int CHUNK_BYTES = 128 << 10;
 

@@ -107,8 +107,8 @@ public final class StoredLayouts implements LayoutFileSource {
   }
 
   /**
-   * Fetches a file unless an intact copy is stored, whoever its homes are. It stays while a retained
-   * epoch has it, and at least for {@link #UNRETAINED_TIMEOUT}.
+   * Fetches a file unless an intact copy is stored, whoever its homes are. It stays while a
+   * retained epoch has it, and at least for {@link #UNRETAINED_TIMEOUT}.
    */
   public StoredFile storeFile(ByteString digest) throws IOException {
     String name = getName(digest);

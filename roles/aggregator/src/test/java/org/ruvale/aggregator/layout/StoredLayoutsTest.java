@@ -18,7 +18,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.layout.LayoutFileSource;
-import org.ruvale.wire.LayoutManifest;
 import org.ruvale.wire.ShufflerRangesRequest;
 
 class StoredLayoutsTest {

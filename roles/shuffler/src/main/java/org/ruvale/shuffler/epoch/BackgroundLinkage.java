@@ -1,6 +1,4 @@
 package org.ruvale.shuffler.epoch;
-import org.ruvale.wire.ShufflerGeneration;
-import org.ruvale.shuffler.mix.EncodingSource;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -13,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
+import org.ruvale.shuffler.mix.EncodingSource;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.mix.SiteClient;
 import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.ShufflerGeneration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

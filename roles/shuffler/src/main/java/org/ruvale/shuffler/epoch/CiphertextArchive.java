@@ -1,6 +1,6 @@
 package org.ruvale.shuffler.epoch;
-import java.util.Comparator;
 
+import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.ErasureRegisters;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.shuffler.mix.CiphertextTasks;
 import org.ruvale.shuffler.mix.StoredCiphertexts;
@@ -39,6 +41,9 @@ public final class CiphertextArchive {
 
   /** A file that is pulled again lacks the records that were withdrawn or corrected since. */
   private static final Duration MAX_FILE_AGE = Duration.ofDays(30);
+
+  /** An erasure has the time of its site's clock, and a batch that of control. */
+  private static final Duration MAX_CLOCK_OFFSET = Duration.ofDays(1);
 
   /** A pass lists every file, so passes without a cause are rare. */
   private static final Duration IDLE_PASS_INTERVAL = Duration.ofMinutes(1);
@@ -144,7 +149,9 @@ public final class CiphertextArchive {
 
   private int countMissingFiles(List<ShufflerChunk> chunks) {
     return (int)
-        chunks.stream().filter(chunk -> !files.contains(StoredCiphertexts.getFileName(chunk))).count();
+        chunks.stream()
+            .filter(chunk -> !files.contains(StoredCiphertexts.getFileName(chunk)))
+            .count();
   }
 
   private boolean isExpired(String name) throws IOException {
@@ -163,9 +170,25 @@ public final class CiphertextArchive {
   private static List<ControlBatch> filterPublished(
       List<ControlBatch> batches, Backlog backlog, String site) {
     ControlWatermark published = backlog.schedule().getPublished(site);
+    long erasureMillis =
+        ErasureRegisters.getTimeMillis(backlog.getState(), ErasureRegisters.getRequestKey(site));
     return batches.stream()
         .filter(batch ->
             !published.getExcluded() && NetworkState.containsBatch(published, batch.getSequence()))
+        .map(batch -> applyErasure(batch, erasureMillis))
         .toList();
+  }
+
+  /**
+   * Renames the files of a batch that can have a row of its site's latest erasure, so that all of
+   * them are deleted and pulled again. An old file beside a new one would revive an erased record.
+   */
+  static ControlBatch applyErasure(ControlBatch batch, long erasureMillis) {
+    if (erasureMillis == 0
+        || batch.getCommittedAtMillis() > erasureMillis + MAX_CLOCK_OFFSET.toMillis()) {
+      return batch;
+    }
+    ByteString suffix = ByteString.copyFromUtf8("erased " + erasureMillis);
+    return batch.toBuilder().setChainedDigest(batch.getChainedDigest().concat(suffix)).build();
   }
 }

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.ruvale.controlclient.ControlException;
@@ -121,12 +120,14 @@ public final class FileReconciler {
             context.getPublishedGeneration(backlog),
             site -> backlog.listNewParts(backlog.getAcknowledged(site)));
     missingFileCount =
-        reconcileFiles(digests, layoutDigests) + ciphertexts.fetchMissingFiles(ciphertextTasks, context::isOwned);
+        reconcileFiles(digests, layoutDigests)
+            + ciphertexts.fetchMissingFiles(ciphertextTasks, context::isOwned);
     checkedEpoch = state.latestEpoch().getNumber();
   }
 
   /** Fetches the owned files and deletes the others. Returns how many no peer supplied. */
-  private int reconcileFiles(Set<ByteString> digests, Set<ByteString> layoutDigests) throws IOException, InterruptedException {
+  private int reconcileFiles(Set<ByteString> digests, Set<ByteString> layoutDigests)
+      throws IOException, InterruptedException {
     boolean scrubbing = System.nanoTime() - nextScrubNanos >= 0;
     if (scrubbing) {
       nextScrubNanos = System.nanoTime() + SCRUB_INTERVAL.toNanos();

@@ -1,6 +1,4 @@
 package org.ruvale.shuffler.epoch;
-import org.ruvale.config.NodeDescriptor;
-import org.ruvale.node.TaskGroup;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -12,8 +10,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.layout.ShufflerFileClient;
+import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.runtime.ShufflerPool;
 import org.ruvale.wire.AggregatorLayoutServiceGrpc;
@@ -55,7 +55,8 @@ record LayoutCopies(ShufflerContext context) {
       if (!pending.isEmpty()) {
         if (System.nanoTime() - deadlineNanos >= 0) {
           throw new IOException(
-              "No other shuffler and no worker stores %d files of the layout".formatted(pending.size()));
+              "No other shuffler and no worker stores %d files of the layout"
+                  .formatted(pending.size()));
         }
         Thread.sleep(RETRY_INTERVAL);
       }
@@ -135,7 +136,8 @@ record LayoutCopies(ShufflerContext context) {
     return context.node().network().getNodes(Role.AGGREGATOR).stream()
         .filter(worker -> context.health().isLive(worker.name()))
         .sorted(
-            Comparator.comparing((NodeDescriptor worker) -> worker.organization().equals(organization))
+            Comparator.comparing(
+                    (NodeDescriptor worker) -> worker.organization().equals(organization))
                 .thenComparingLong(worker -> ShufflerPool.hashRendezvous(worker.name(), name)))
         .map(NodeDescriptor::name)
         .toList();

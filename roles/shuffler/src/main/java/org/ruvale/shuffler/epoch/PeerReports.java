@@ -12,7 +12,6 @@ import org.ruvale.config.Role;
 import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.runtime.ShufflerPool;
 import org.ruvale.wire.LayoutManifest;
-import org.ruvale.wire.ShufflerGeneration;
 import org.ruvale.wire.ShufflerReport;
 import org.ruvale.wire.ShufflerReportRequest;
 import org.ruvale.wire.ShufflerTaskServiceGrpc;
@@ -88,9 +87,7 @@ final class PeerReports {
     if (hasAllAnswers || missingDigests.isEmpty()) {
       hasAllFiles = missingDigests.isEmpty();
       hasLayoutFiles =
-          Collections.disjoint(
-              missingDigests,
-              FileReconciler.listLayoutDigests(manifest));
+          Collections.disjoint(missingDigests, FileReconciler.listLayoutDigests(manifest));
     }
   }
 

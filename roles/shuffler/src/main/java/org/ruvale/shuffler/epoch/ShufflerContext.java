@@ -1,7 +1,6 @@
 package org.ruvale.shuffler.epoch;
-import org.ruvale.security.SecretKeys;
-import com.google.protobuf.ByteString;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.EpochSchedule;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.node.NodeContext;
+import org.ruvale.security.SecretKeys;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.files.UnpublishedFiles;
 import org.ruvale.shuffler.ledger.Generation;

@@ -89,7 +89,8 @@ public final class ShufflerFiles implements LayoutFileSource {
   /**
    * Copies a local file to the first two shufflers of its ranking that accept it, and returns
    * whether a peer has it. Without one the work goes on: every file can be recomputed from the
-   * sites, an owner that returns fetches it, and a worker gets a layout file before its publication.
+   * sites, an owner that returns fetches it, and a worker gets a layout file before its
+   * publication.
    */
   public boolean copyToOwners(StoredFile file) throws IOException, InterruptedException {
     List<String> candidates = pool.rankShufflers(file.name(), Duration.ZERO);

@@ -1,9 +1,8 @@
 package org.ruvale.shuffler.mix;
-import com.google.common.hash.Hashing;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.crypto.tink.util.SecretBytes;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -43,8 +42,7 @@ public final class MixTasks {
   private final RunFiles runFiles;
   private final Cache<ByteString, Mix> preparedMixes;
 
-  private MixTasks(
-      ShufflerFiles files, EncodingSource sites, Path scratchDirectory) {
+  private MixTasks(ShufflerFiles files, EncodingSource sites, Path scratchDirectory) {
     this.files = files;
     this.sites = sites;
     pool = files.getPool();
@@ -93,8 +91,7 @@ public final class MixTasks {
     Mix prepared = preparedMixes.asMap().remove(request.getDigest());
     Mix mix = prepared != null ? prepared : createMix(request.getMix());
     if (!mix.digest().equals(request.getDigest())) {
-      throw new IOException(
-          "A repeated mix has another digest");
+      throw new IOException("A repeated mix has another digest");
     }
     LinkerMix message =
         request.getHeader().toBuilder()

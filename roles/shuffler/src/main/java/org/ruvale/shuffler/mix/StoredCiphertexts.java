@@ -1,5 +1,4 @@
 package org.ruvale.shuffler.mix;
-import java.util.Set;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.shuffler.files.ShufflerFiles;
@@ -34,8 +34,8 @@ import org.ruvale.wire.SiteCollisionRequest;
 import org.ruvale.wire.SiteEncodingRequest;
 
 /**
- * The ciphertexts of some batches. Each file is written and read on the shuffler
- * that owns it, by {@link CiphertextTasks}. Thread-safe.
+ * The ciphertexts of some batches. Each file is written and read on the shuffler that owns it, by
+ * {@link CiphertextTasks}. Thread-safe.
  */
 public final class StoredCiphertexts implements EncodingSource {
   private static final int MAX_FILE_ROWS = 16_384;
@@ -76,7 +76,8 @@ public final class StoredCiphertexts implements EncodingSource {
   }
 
   /** Deletes the files whose first row {@code epoch} contains, except for {@code keptNames}. */
-  public static void deletePublishedFiles(FileStore files, ControlEpoch epoch, Set<String> keptNames) throws IOException {
+  public static void deletePublishedFiles(
+      FileStore files, ControlEpoch epoch, Set<String> keptNames) throws IOException {
     for (String name : files.listNames()) {
       if (name.startsWith(ShufflerFiles.CIPHERTEXTS_PREFIX) && !keptNames.contains(name)) {
         List<String> parts = Splitter.on('.').splitToList(name);

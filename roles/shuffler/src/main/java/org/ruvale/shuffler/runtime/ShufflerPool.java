@@ -1,5 +1,4 @@
 package org.ruvale.shuffler.runtime;
-import java.util.function.UnaryOperator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -30,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.ruvale.node.TaskGroup;
 import org.ruvale.wire.ShufflerTaskServiceGrpc;
@@ -60,7 +60,11 @@ public final class ShufflerPool {
   public record OwnerResponse<F, R>(List<F> files, R response) {}
 
   /** {@code getOrganization} returns the organization of the shuffler with a name. */
-  public ShufflerPool(String selfName, Supplier<List<String>> peerNames, UnaryOperator<String> getOrganization, HealthMonitor health) {
+  public ShufflerPool(
+      String selfName,
+      Supplier<List<String>> peerNames,
+      UnaryOperator<String> getOrganization,
+      HealthMonitor health) {
     this.getOrganization = getOrganization;
     this.selfName = selfName;
     this.peerNames = peerNames;
@@ -121,9 +125,7 @@ public final class ShufflerPool {
    */
   public List<String> rankShufflers(String fileName, Duration maxDowntime) {
     List<String> ranked = new ArrayList<>(listShufflers(maxDowntime));
-    ranked.sort(
-        Comparator.comparingLong(
-            name -> hashRendezvous(name, fileName)));
+    ranked.sort(Comparator.comparingLong(name -> hashRendezvous(name, fileName)));
     String organization = getOrganization.apply(ranked.getFirst());
     ranked
         .subList(1, ranked.size())

@@ -17,6 +17,10 @@ public final class TestFiles {
   public static ShufflerFiles openFiles(Path directory) throws IOException {
     return new ShufflerFiles(
         new ReplicatedStore(FileStore.open(directory), "shuffler", Map::of),
-        new ShufflerPool("shuffler", List::of, _ -> "shuffler", new HealthMonitor(Map.<String, Channel>of()::get)));
+        new ShufflerPool(
+            "shuffler",
+            List::of,
+            _ -> "shuffler",
+            new HealthMonitor(Map.<String, Channel>of()::get)));
   }
 }

@@ -24,7 +24,8 @@ final class AvailabilityCheck {
             Stream.concat(
                     listMissingServices(history, outage).stream().map(service -> "no " + service),
                     listFailedQueries(history, outage)
-                        .map(answer -> "the query of " + answer.start() + " ms got " + answer.body()))
+                        .map(answer ->
+                            "the query of " + answer.start() + " ms got " + answer.body()))
                 .map(cause ->
                     Violation.Promise.AVAILABILITY.createViolation(
                         "while %s was %s, from %d to %d ms: %s",

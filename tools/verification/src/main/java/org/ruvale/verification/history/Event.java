@@ -1,10 +1,10 @@
 package org.ruvale.verification.history;
-import java.util.Set;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.ruvale.config.Role;
 import tools.jackson.databind.JsonNode;
 
@@ -74,7 +74,8 @@ sealed interface Event {
    * @param outcome {@link #RELEASED}, a refusal's code, or {@link History#NO_ANSWER}
    * @param body the result, the problem document or the client's error message
    */
-  record Answer(long start, long end, Submission submission, long timeoutMillis, String outcome, String body)
+  record Answer(
+      long start, long end, Submission submission, long timeoutMillis, String outcome, String body)
       implements Event {
     static final String RELEASED = "released";
 

@@ -1,8 +1,8 @@
 package org.ruvale.verification.history;
-import com.google.common.base.Ascii;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,4 @@
 package org.ruvale.verification.history;
-import java.util.ArrayList;
-import java.util.List;
 
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -10,6 +8,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.ruvale.synthetic.Population;
 

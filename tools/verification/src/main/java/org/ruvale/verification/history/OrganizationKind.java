@@ -1,11 +1,11 @@
 package org.ruvale.verification.history;
-import org.ruvale.config.NodeDescriptor;
 
 import com.google.common.base.Ascii;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 
 /** The kinds of organization that an outage can hit, and what must go on without each. */

@@ -1,18 +1,16 @@
 package org.ruvale.verification.history;
-import org.ruvale.config.Role;
-import java.util.function.Supplier;
 
 import java.io.IOException;
-import java.net.http.HttpRequest;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.Role;
 
 /**
  * Takes one organization of each kind down in turn: cut off, killed, and killed to return on old

@@ -49,7 +49,7 @@ record Report(
     List<Violation> violations =
         Stream.of(
                 RecoveryCheck.findViolations(history),
-AvailabilityCheck.findViolations(history),
+                AvailabilityCheck.findViolations(history),
                 ResultCheck.findViolations(history),
                 BatchCheck.findViolations(history),
                 LedgerCheck.findViolations(history),

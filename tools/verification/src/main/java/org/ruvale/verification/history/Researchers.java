@@ -203,7 +203,8 @@ final class Researchers {
           new Event.Answer(
               start,
               history.getTime(),
-              submission, timeout.toMillis(),
+              submission,
+              timeout.toMillis(),
               Event.Answer.RELEASED,
               new String(response.body(), UTF_8)));
       answered.add(submission);
@@ -211,11 +212,22 @@ final class Researchers {
     } catch (RefusalException e) {
       history.appendEvent(
           new Event.Answer(
-              start, history.getTime(), submission, timeout.toMillis(), e.getCode(), e.getProblem().toString()));
+              start,
+              history.getTime(),
+              submission,
+              timeout.toMillis(),
+              e.getCode(),
+              e.getProblem().toString()));
       return !e.isRetryable();
     } catch (IOException e) {
       history.appendEvent(
-          new Event.Answer(start, history.getTime(), submission, timeout.toMillis(), History.NO_ANSWER, e.toString()));
+          new Event.Answer(
+              start,
+              history.getTime(),
+              submission,
+              timeout.toMillis(),
+              History.NO_ANSWER,
+              e.toString()));
       return false;
     }
   }

@@ -83,8 +83,8 @@ final class SiteUploader {
   }
 
   /**
-   * Sends the site's files again in their order, as docs/guides/restore.md tells the staff of a site
-   * whose disks have all returned to an older copy.
+   * Sends the site's files again in their order, as docs/guides/restore.md tells the staff of a
+   * site whose disks have all returned to an older copy.
    */
   static void recreateBatches(Clients clients, String site) throws InterruptedException {
     HistoryWriter history = clients.history();
@@ -92,19 +92,28 @@ final class SiteUploader {
     for (Event.Upload upload : uploads.subList(1, uploads.size())) {
       if (!Retries.waitUntil(
           Workload.RECOVERY_TIMEOUT,
-          () -> clients.connectSite(site).ingestBatch(readFile(history, upload), createOptions(upload, false, ATTEMPT_TIMEOUT)).isObject())) {
-        history.appendFailure("%s does not take its lost batch %d again".formatted(site, upload.index()));
+          () ->
+              clients
+                  .connectSite(site)
+                  .ingestBatch(
+                      readFile(history, upload), createOptions(upload, false, ATTEMPT_TIMEOUT))
+                  .isObject())) {
+        history.appendFailure(
+            "%s does not take its lost batch %d again".formatted(site, upload.index()));
         return;
       }
     }
   }
 
-  private static HttpRequest.BodyPublisher readFile(HistoryWriter history, Event.Upload upload) throws IOException {
+  private static HttpRequest.BodyPublisher readFile(HistoryWriter history, Event.Upload upload)
+      throws IOException {
     return HttpRequest.BodyPublishers.ofFile(history.getDirectory().resolve(upload.file()));
   }
 
-  private static IngestOptions createOptions(Event.Upload upload, boolean waitForAcknowledgement, Duration timeout) {
-    return new IngestOptions("batch-" + upload.index(), false, waitForAcknowledgement, timeout, List.of());
+  private static IngestOptions createOptions(
+      Event.Upload upload, boolean waitForAcknowledgement, Duration timeout) {
+    return new IngestOptions(
+        "batch-" + upload.index(), false, waitForAcknowledgement, timeout, List.of());
   }
 
   /** Sets the site's mix delay to 0, since its last batch may find no other site's rows. */

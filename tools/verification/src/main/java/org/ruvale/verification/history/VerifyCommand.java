@@ -1,7 +1,7 @@
 package org.ruvale.verification.history;
-import static java.util.Objects.requireNonNullElse;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableMap;
 import java.io.IOException;
@@ -155,8 +155,8 @@ public final class VerifyCommand implements Callable<Integer> {
       return Stream.of(OrganizationKind.values())
           .filter(kind -> kind.getLabel().equals(label))
           .findFirst()
-          .orElseThrow(
-              () -> new CommandLine.TypeConversionException("unknown organization kind '" + label + "'"));
+          .orElseThrow(() ->
+              new CommandLine.TypeConversionException("unknown organization kind '" + label + "'"));
     }
   }
 
@@ -186,7 +186,11 @@ public final class VerifyCommand implements Callable<Integer> {
               && (standbySiteCount < siteCount || !outageKinds.contains(OrganizationKind.SITE)),
           "--standby-sites must leave a site of each kind that --outages names");
       // The workload sizes its budgets by this time.
-      seconds = 2 * OutageRunner.MIN_OUTAGE.toSeconds() * outageKinds.size() * FaultInjection.OutageMode.values().length;
+      seconds =
+          2
+              * OutageRunner.MIN_OUTAGE.toSeconds()
+              * outageKinds.size()
+              * FaultInjection.OutageMode.values().length;
       faultKinds = List.of();
     }
     checkUsage(burstArrivalCount >= 0, "--burst must not be negative");
@@ -266,7 +270,8 @@ public final class VerifyCommand implements Callable<Integer> {
             .setNetworkSetting(Role.CONTROL, "snapshot_entry_count", SNAPSHOT_ENTRY_COUNT);
     List<String> standbySites = population.sites().subList(0, standbySiteCount);
     standbySites.forEach(options::enableStandbyShares);
-    options.setAggregatorOperatorCount(requireNonNullElse(aggregatorOperatorCount, outageKinds == null ? 3 : 4));
+    options.setAggregatorOperatorCount(
+        requireNonNullElse(aggregatorOperatorCount, outageKinds == null ? 3 : 4));
     if (outageKinds != null) {
       options
           .setOrganizationCount(Role.CONTROL, 3)
@@ -289,7 +294,9 @@ public final class VerifyCommand implements Callable<Integer> {
           testbed.startNode(node);
         }
         cluster.waitUntilReady(cluster.getNodes(), LocalCluster.START_TIMEOUT, _ -> {});
-        var faults = new FaultRunner(testbed, new FaultSchedule(seed, faultKinds, maxFaultCount), markers, history);
+        var faults =
+            new FaultRunner(
+                testbed, new FaultSchedule(seed, faultKinds, maxFaultCount), markers, history);
         createWorkload(testbed.getProvisionedCluster(), population, history)
             .recordHistory(
                 planted,
@@ -299,7 +306,9 @@ public final class VerifyCommand implements Callable<Integer> {
                     FaultInjection.saveBackup(node);
                   }
                 },
-outageKinds == null ? faults : new OutageRunner(faults, outageKinds, standbySites, seed));
+                outageKinds == null
+                    ? faults
+                    : new OutageRunner(faults, outageKinds, standbySites, seed));
       }
       LocalCluster cluster = LocalCluster.open(testbedDirectory);
       // A key rotation replaces all encodings. A linker's last write may be incomplete.
