@@ -134,9 +134,6 @@ class SmallCountTest {
     assertThat(releaseResult(query, 50).at("/cells/0/covariance")).hasSize(3);
   }
 
-  @ExpectedToFail(
-      value = "The count and the three standard errors are four equations in the four cells",
-      withExceptions = AssertionError.class)
   @Test
   void standardErrorsOfTwoBooleansDoNotGiveARarePair() {
     String measure =
@@ -158,6 +155,20 @@ class SmallCountTest {
     }
 
     assertThat(Math.exp(logCounts.getEntry(2))).isNotCloseTo(5, within(0.1));
+  }
+
+  /** Only the rare persons, of whom 4 or 20 have the outcome, differ in the two covariates. */
+  @ParameterizedTest
+  @ValueSource(strings = {"logistic", "linear"})
+  void standardErrorDoesNotCountThePersonsWhoSeparateTwoTerms(String model) {
+    String query =
+        VARIABLES
+            + "  early: {aggregate: exists, where: start_date < '1970-01-02'}\n"
+            + "measure: {type: %s_regression, outcome: early, covariates: {male: male, x: male <> rare}}"
+                .formatted(model);
+
+    assertThat(releaseResult(query, 8).at("/cells/0/standard_errors/2").isNumber()).isFalse();
+    assertThat(releaseResult(query, 40).at("/cells/0/standard_errors/2").isNumber()).isTrue();
   }
 
   /** Returns the log ratios of the count and the variances that these cells give to the shown. */
@@ -496,8 +507,8 @@ class SmallCountTest {
       long sex = person < PERSON_COUNT / 2 ? 0 : 1;
       Map<String, Long> record =
           person < rareCount
-              ? Map.of("age", 1L, "sex", sex, "start_date", 0L)
-              : Map.of("age", 20L + person % 70, "sex", sex, "start_date", 0L, "bmi", 250L);
+              ? Map.of("age", 1L, "sex", sex, "start_date", person % 2L)
+              : Map.of("age", 20L + person % 70, "sex", sex, "start_date", person % 2L, "bmi", 250L);
       persons.add(
           PlanSimulator.evaluateColumns(
               query.plan(), Collections.nCopies(person < rareCount ? rareRecordCount : 1, record)));

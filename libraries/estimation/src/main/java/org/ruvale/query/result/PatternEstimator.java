@@ -169,7 +169,8 @@ final class PatternEstimator {
     List<Optional<String>> causes = listRareLevelCauses();
     GeneralizedLinearModel fitted = modelAt.apply(coefficients);
     RegressionFit fit = summarizeFit(fitted, solution.get(), columns, biases, peakBiases.get());
-    fit.writeFit(cell, ratioField, x -> causes.get(x).orElseGet(() -> explainInstability(columns)));
+    int[] indexes = listReleasableIndexes(columns);
+fit.writeFit(cell, ratioField, x -> causes.get(x).orElseGet(() -> restsOnFewUnits(indexes[x], solution.get(), columns) ? NullCoefficients.NEARLY_COLLINEAR : explainInstability(columns)));
     if (cox.isPresent()) {
       double[] noBiases = new double[biases.length];
       RealMatrix unbinned =
@@ -194,7 +195,14 @@ final class PatternEstimator {
     return Optional.empty();
   }
 
-  private String explainInstability(List<Column> columns) {
+  /** Whether the standard error at {@code index} could count the few units of a pair of levels. */
+private boolean restsOnFewUnits(int index, Solution solution, List<Column> columns) {
+  return index > 0 && columns.get(index - 1).level != NUMBER
+    && NullCoefficients.restsOnFewUnits(solution.inverseInformation().getEntry(index, index), measure.model(), released)
+    && !protectsLevelPairs();
+}
+
+private String explainInstability(List<Column> columns) {
     RealMatrix gram = createRealMatrix(1 + columns.size(), 1 + columns.size());
     for (Cell cell : keptCells) {
       RealVector row = createRealVector(createDesignRow(cell, columns));
@@ -456,7 +464,7 @@ final class PatternEstimator {
             .multiplyTransposed(jacobian)
             .multiply(widening),
         Arrays.stream(listReleasableIndexes(columns))
-            .map(i -> isStable.test(i) ? i : -1)
+            .map(i -> isStable.test(i) && !restsOnFewUnits(i, solution, columns) ? i : -1)
             .toArray());
   }
 

@@ -1,9 +1,11 @@
 package org.ruvale.query.result;
 
+
 import static org.ruvale.query.result.Estimates.NORMAL_QUANTILE;
 import static org.ruvale.query.result.Estimates.formatNumber;
 import static org.ruvale.query.result.Estimates.formatNumbers;
 
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -124,6 +126,24 @@ record RegressionFit(double[] coefficients, RealMatrix covariance, int[] shownIn
     }
     if (!warning.isEmpty()) {
       cell.put("warning", warning);
+    }
+  }
+
+  /**
+   * Where {@code covariance} is withheld, rounds each standard error up to two digits, and widens its
+   * interval. With ten digits, each is one more equation in the counts of the pairs of levels.
+   */
+  static void roundStandardErrors(ObjectNode cell) {
+    JsonNode errors = cell.path("standard_errors");
+    for (int index = 0; index < errors.size() && cell.path("covariance").isNull(); index++) {
+      if (errors.get(index).isNumber()) {
+        JsonNode error = Estimates.formatShare(errors.get(index).asDouble(), RoundingMode.UP);
+        double value = cell.get("coefficients").get(index).asDouble();
+        double halfWidth = NORMAL_QUANTILE * error.asDouble();
+        errors.asArray().set(index, error);
+        cell.withArrayProperty("confidence_intervals")
+            .set(index, formatNumbers(value - halfWidth, value + halfWidth));
+      }
     }
   }
 

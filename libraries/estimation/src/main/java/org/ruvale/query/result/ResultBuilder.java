@@ -76,6 +76,7 @@ public final class ResultBuilder {
       for (int group = 0; group < cells.size(); group++) {
         ObjectNode cell = cells.get(group).asObject();
         withholdMoments(study, cell);
+        RegressionFit.roundStandardErrors(cell);
         separations.get(group).protectCell(entry, released.parts().get(index).get(group), cell);
       }
     }

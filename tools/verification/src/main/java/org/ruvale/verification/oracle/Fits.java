@@ -1,5 +1,7 @@
 package org.ruvale.verification.oracle;
 
+import java.util.stream.IntStream;
+
 import java.util.Optional;
 import org.hipparchus.linear.DiagonalMatrix;
 import org.hipparchus.linear.RealMatrix;
@@ -49,6 +51,22 @@ final class Fits {
     }
   }
 
+  /**
+ * Whether {@code cell} withholds a coefficient that at most 9 persons may separate from the other
+ * terms. {@code unitInformation} is the most that one unit adds to the information.
+ */
+static boolean withholdsNearlyCollinearTerm(CellCheck cell, RealMatrix inverse, double unitInformation) {
+  double minUnitCount = CellCheck.MIN_CELL_SIZE * cell.noise().unitLimit();
+  return cell.node().path("covariance").isNull()
+      && IntStream.range(0, inverse.getRowDimension())
+          .anyMatch(index -> !cell.node().path("coefficients").path(index).isNumber() && inverse.getEntry(index, index) * unitInformation * minUnitCount >= 1);
+}
+
+/** Without a covariance, a standard error is rounded up to two digits. */
+  static double getMaxErrorRounding(CellCheck cell) {
+    return cell.node().path("covariance").isNull() ? 1.1 : 1;
+  }
+
   /** Expects each coefficient to within {@code tolerance} standard errors. */
   static void checkCoefficients(
       CellCheck cell, RealVector coefficients, RealMatrix covariance, double tolerance) {
@@ -84,6 +102,7 @@ final class Fits {
           .expectRange(
               (1 - tolerance) * standardError - 1e-9,
               (1 + tolerance)
+                      * getMaxErrorRounding(cell)
                       * Math.hypot(
                           standardError * Math.sqrt(maxDispersion),
                           maxRelativeBias * coefficients.getEntry(index))

@@ -165,7 +165,7 @@ record PatternRegressionMeasure(
           levelSupport < MARGINAL_SUPPORT_RATIO * CellCheck.MIN_CELL_SIZE * cell.noise().unitLimit()
               ? 2
               : 1;
-      Fits.invertIfWellConditioned(information)
+      Fits.invertIfWellConditioned(information).filter(x -> !Fits.withholdsNearlyCollinearTerm(cell, x, bins == null ? 0.25 : 1))
           .ifPresent(inverse -> checkExactFit(cell, columns, expected, inverse, maxWidening));
     }
   }
@@ -191,7 +191,7 @@ record PatternRegressionMeasure(
       double coefficient = expected.getEntry(index);
       CellCheck releasedError = cell.getField("standard_errors").getElement(index);
       releasedError.expectRange(
-          0.9 * error, maxWidening * Math.hypot(2 * error, MAX_BINNING_BIAS * coefficient));
+          0.9 * error, maxWidening * Fits.getMaxErrorRounding(cell) * Math.hypot(2 * error, MAX_BINNING_BIAS * coefficient));
       cell.getField("coefficients")
           .getElement(index)
           .expectEstimate(
