@@ -64,6 +64,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Predicting a release in the dry run](decisions/dry-run-predictions.md)
 - [Newton fits](decisions/newton-fits.md)
 - [Damped Newton fits](decisions/damped-newton-fits.md)
+- [Weights, competing risks and covariates that change](decisions/weights-and-segments.md)
 - [Differences between the counts of a study](decisions/count-differences.md)
 
 ### Secure computation

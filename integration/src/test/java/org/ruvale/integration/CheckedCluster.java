@@ -75,6 +75,11 @@ final class CheckedCluster implements AutoCloseable {
     return response.parseBody();
   }
 
+  /** Returns a result without a comparison with the oracle. */
+  JsonNode runQuery(String query, long epoch) throws IOException, InterruptedException {
+    return researcher.runQuery(query, QueryOptions.DEFAULT.withEpoch(epoch), _ -> {}).parseBody();
+  }
+
   /** Returns the cells of all of a result's measures. */
   static List<JsonNode> listCells(JsonNode result) {
     return Stream.concat(Stream.of(result.path("cells")), result.path("measures").valueStream())

@@ -221,6 +221,21 @@ class ConsoleTest {
   }
 
   @Test
+  void plotsTheCumulativeIncidenceBelowTheSurvival() throws Exception {
+    browser.enterQuery(
+        """
+        index: {select: first, where: age IS NOT NULL}
+        variables: {age: {aggregate: index, value: age}, sex: {aggregate: index, value: sex}}
+        measure: {type: survival, time: age, event: sex = 'male', competing_event: sex = 'female', bins: [0, 60]}
+        epsilon: 1\
+        """);
+    runQuery();
+
+    assertThat(browser.getText("#measures"))
+        .containsSubsequence("Survival at the end", "Cumulative incidence at the end");
+  }
+
+  @Test
   void showsEveryPartOfAStudy() throws Exception {
     String query = Files.readString(Path.of("src/test/resources/client-study.yaml")).strip();
     long epoch = client.fetchLatestEpoch();

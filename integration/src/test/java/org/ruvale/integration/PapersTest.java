@@ -75,6 +75,27 @@ class PapersTest {
     assertThat(change.get("estimate").asDouble()).isCloseTo(Math.log(0.8), within(0.06));
   }
 
+  @Test
+  void weightsRemoveTheConfoundingOfNewUsers() throws Exception {
+    Map<String, JsonNode> estimates = checkPaper("new_user_cohort", 1.5);
+
+    assertThat(estimates.get("effect crude").get("lower").asDouble()).isGreaterThan(Math.log(0.75));
+    assertThat(estimates.get("effect weighted").get("estimate").asDouble())
+        .isCloseTo(Math.log(0.75), within(0.2));
+    assertThat(estimates.get("age before difference").get("estimate").asDouble())
+        .isGreaterThan(0.3);
+    assertThat(estimates.get("age after difference").get("estimate").asDouble())
+        .isCloseTo(0, within(0.1));
+  }
+
+  @Test
+  void cancerSurvivalFindsTheEffectOfSurgery() throws Exception {
+    Map<String, JsonNode> estimates = checkPaper("cancer_survival", 2);
+
+    assertThat(estimates.get("cancer operated").get("estimate").asDouble())
+        .isCloseTo(Math.log(0.5), within(0.3));
+  }
+
   /**
    * Returns the estimates by name. Both scripts must print them, for half of a budget of 10.
    *

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CheckedCluster.EXACT_EPSILON;
 import static org.ruvale.integration.CheckedCluster.countReleasedCells;
 
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -18,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.ruvale.client.GatewayClient;
 import org.ruvale.client.RefusalException;
 import org.ruvale.synthetic.Population;
 import tools.jackson.databind.JsonNode;
@@ -93,6 +98,51 @@ class QueryLanguageTest {
     }
     softly.assertAll();
     assertThat(informativeCount[0]).isGreaterThanOrEqualTo(QUERIES_PER_MEASURE / 2);
+  }
+
+  @Test
+  void generatedQueriesOfRisksAndWeightsEqualTheOracle() throws Exception {
+    JsonNode models = checked.checkQuery(RandomStudyQueries.MODEL_QUERY, epoch);
+    assertThat(models.findValues("coefficients")).as(models.toString()).allMatch(JsonNode::isArray);
+    SoftAssertions softly = new SoftAssertions();
+    Set<Long> estimatedMeasures = new TreeSet<>();
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + 2L * QUERIES_PER_MEASURE; seed++) {
+      long measureIndex = seed % RandomStudyQueries.MEASURE_COUNT;
+      String query =
+          new RandomStudyQueries(seed).createQuery(seed % 7 == 6 ? "20" : EXACT_EPSILON, models);
+      softly
+          .assertThatCode(() -> {
+            JsonNode result = checked.checkQuery(query, epoch);
+            if (Stream.of("confidence_interval", "confidence_intervals")
+                .flatMap(x -> result.findValues(x).stream())
+                .anyMatch(JsonNode::isArray)) {
+              estimatedMeasures.add(measureIndex);
+            }
+          })
+          .as("seed %d:%n%s", seed, query)
+          .doesNotThrowAnyException();
+    }
+    softly.assertAll();
+    assertThat(estimatedMeasures).hasSize(RandomStudyQueries.MEASURE_COUNT);
+  }
+
+  @Test
+  void predictionNeedsAReleasedModelOfItsProjectAndIsRepeatedForFree() throws Exception {
+    JsonNode models = checked.checkQuery(RandomStudyQueries.MODEL_QUERY, epoch);
+    String query = new RandomStudyQueries(2).createQuery("1", models);
+    GatewayClient outsider = checked.cluster.createProject("outsider", BigDecimal.TEN);
+
+    JsonNode result = checked.checkQuery(query, epoch);
+
+    assertThat(result.at("/cells/0/mean").isNumber()).isTrue();
+    // The gateway ignores a submitted model, so this is the same query.
+    assertThat(checked.runQuery(query.replace("surgery: 0", "surgery: 5"), epoch))
+        .isEqualTo(result);
+    assertThatThrownBy(() -> outsider.runQuery(query))
+        .hasMessageContaining("this project has no released query");
+    assertThatThrownBy(() -> checked.runQuery(query.replace("predict: '", "predict: '0"), epoch))
+        .hasMessageContaining("this project has no released query");
+    assertThat(outsider.fetchHistory().path("queries")).isEmpty();
   }
 
   @Test

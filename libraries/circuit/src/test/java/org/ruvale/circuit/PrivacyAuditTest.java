@@ -51,7 +51,10 @@ class PrivacyAuditTest {
         "{type: rate, event: died, standardize: {by: {m: male}, weights: [1, 2]}}",
         "{type: poisson_regression, time: age, event: died, max: 90, covariates: {m: male}}",
         "{type: cox_regression, time: age, event: died, bins: [0, 40, 90], covariates: {m: male}}",
-        "{type: logistic_regression, outcome: died, covariates: {m: male}}"
+        "{type: logistic_regression, outcome: died, covariates: {m: male}}",
+        "{type: survival, time: age, event: died, competing_event: male, entry: 5, bins: [0, 40, 90]}",
+        "{type: rate, event: died, weight: {inverse_probability: 0.01 * age, treatment: male}}",
+        "{type: poisson_regression, time: age, event: died, max: 90, split_at: [cost], covariates: {x: cost IS NULL}}"
       })
   void auditPassesAtThePlannedNoiseAndFailsAtHalfOfIt(String measure) {
     for (int unitLimit : List.of(1, 2)) {

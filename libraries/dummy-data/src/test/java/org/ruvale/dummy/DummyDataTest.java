@@ -2,11 +2,19 @@ package org.ruvale.dummy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.query.QuerySettings;
+import org.ruvale.query.result.ResultTable;
 import org.ruvale.query.schema.DataDictionary;
+import tools.jackson.databind.json.JsonMapper;
 
 class DummyDataTest {
   private static final int PERSON_COUNT = 3000;
@@ -29,6 +37,29 @@ class DummyDataTest {
   @Test
   void everyRecordEndsOnOrAfterItsStart() {
     assertThat(countPersons("end_date >= start_date")).isPositive().isEqualTo(countPersons("TRUE"));
+  }
+
+  @Test
+  void examplesOfRisksAndWeightsFillTheColumnsOfTheirTables() throws IOException {
+    List<String> examples =
+        Pattern.compile("(?s)```yaml\n(.*?)```")
+            .matcher(Files.readString(Path.of("../../docs/reference/comparisons.md")))
+            .results()
+            .map(block -> block.group(1).replace("epsilon: 1.0", "epsilon: 1e15"))
+            .toList();
+
+    assertThat(examples).hasSize(4);
+    for (String example : examples) {
+      CompiledQuery query = new QueryCompiler(SETTINGS).compile(example);
+      ResultTable table =
+          ResultTable.flattenResult(
+              DummyData.runQuery(query, SETTINGS, 100_000),
+              JsonMapper.shared().readTree(query.canonicalText()));
+      assertThat(table.columns())
+          .as(example + table.formatCsv())
+          .filteredOn(column -> table.rows().stream().noneMatch(row -> row.has(column)))
+          .isSubsetOf("missing", "note", "warning");
+    }
   }
 
   /** A suppressed count is 0. */

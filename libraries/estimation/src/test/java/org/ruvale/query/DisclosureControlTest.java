@@ -44,6 +44,8 @@ class DisclosureControlTest {
   private static final String BOOLEAN_REGRESSION =
       "{type: linear_regression, outcome: event, covariates: {male: male, died: died}}";
 
+  private static final String WEIGHT =
+      "weight: {inverse_probability: 0.01 * age, treatment: male, max: 5}";
   private static final String STUDY =
       """
       {died: {type: rate, event: died}, bmi: {type: mean, value: bmi, min: 20, max: 30},
@@ -65,6 +67,16 @@ class DisclosureControlTest {
                 TestQueries.MEASURES.get("linear regression, rare patterns"), 1),
             "{a: {type: rate, event: male}, b: {type: rate, event: died}, c: {type: rate, event: event}, d: {type: rate, event: age > 50}}",
             "{type: mean, value: event, min: 0, max: 1}",
+            "{type: rate, event: died, " + WEIGHT + "}",
+            "{type: mean, value: age, min: 0, max: 90, " + WEIGHT + "}",
+            "{type: mean, value: cost, min: 0, max: 1000000, " + WEIGHT + "}",
+            "{type: survival, time: age, event: died, competing_event: event, entry: age - 9, bins: [0, 90]}",
+            "{type: survival, time: age, event: died, bins: [0, 90], " + WEIGHT + "}",
+            "{type: logistic_regression, outcome: died, covariates: {old: age > 50}, "
+                + WEIGHT
+                + "}",
+            "{type: poisson_regression, time: age, event: died, max: 50, split_at: [pressure], covariates: {x: pressure IS NOT NULL}}",
+            "{type: cox_regression, time: age, event: died, bins: [0, 60], strata: {m: male}, split_at: [half_age], covariates: {x: half_age IS NOT NULL}}",
             "{type: mean, value: bmi - 30, min: -7.25, max: 10}",
             "{type: mean, value: cost, min: 1, max: 200000}",
             "{type: mean, value: 1.19 * cost, min: 0.05, max: 1e6}",

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.simulation.PlaintextRelease;
 import tools.jackson.databind.JsonNode;
 
@@ -44,6 +43,13 @@ class SmallCountTest {
   @ValueSource(
       strings = {
         "{type: rate, event: rare}",
+        "{type: rate, event: rare, weight: {inverse_probability: 0.01 * age, treatment: male}}",
+        "{type: rate, event: male, weight: {inverse_probability: CASE WHEN rare THEN 0.1 ELSE 0.5 END, treatment: TRUE}}",
+        "{type: mean, value: CASE WHEN rare THEN 9 WHEN age = 2 THEN -9 ELSE 0 END, min: -9, max: 9, weight: {inverse_probability: CASE WHEN male THEN 0.2 ELSE 0.5 END, treatment: TRUE}}",
+        "{type: survival, time: CASE WHEN male THEN 5 ELSE 50 END, event: male, bins: [0, 10], weight: {inverse_probability: CASE WHEN rare THEN 0.1 ELSE 0.5 END, treatment: TRUE}}",
+        "{type: survival, time: CASE WHEN rare THEN 2 WHEN male THEN 8 ELSE 50 END, event: male, competing_event: rare, bins: [0, 10]}",
+        "{type: survival, time: CASE WHEN male THEN 8 ELSE 50 END, event: male, entry: CASE WHEN rare THEN 0 ELSE -1 END, bins: [0, 10]}",
+        "{type: cox_regression, time: CASE WHEN male THEN 8 ELSE 50 END, event: male OR rare, entry: 1, bins: [0, 60], covariates: {rare: rare}}",
         "{type: mean, value: rare, min: 0, max: 1}",
         "{type: mean, value: NOT rare, min: 0, max: 1}",
         "{type: mean, value: rare_visits, min: 0, max: 2}",
@@ -508,7 +514,8 @@ class SmallCountTest {
       Map<String, Long> record =
           person < rareCount
               ? Map.of("age", 1L, "sex", sex, "start_date", person % 2L)
-              : Map.of("age", 20L + person % 70, "sex", sex, "start_date", person % 2L, "bmi", 250L);
+              : Map.of(
+                  "age", 20L + person % 70, "sex", sex, "start_date", person % 2L, "bmi", 250L);
       persons.add(
           PlanSimulator.evaluateColumns(
               query.plan(), Collections.nCopies(person < rareCount ? rareRecordCount : 1, record)));

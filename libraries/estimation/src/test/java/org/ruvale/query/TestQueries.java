@@ -138,6 +138,7 @@ final class TestQueries {
     variables:
       stay_days: {aggregate: max, from: stay, value: end_date - index.start_date}
       age: {aggregate: index, value: age}
+      half_age: {aggregate: index, value: age - 30}
       male: {aggregate: index, value: sex = 'male'}
       bmi: {aggregate: index, value: bmi}
       pressure: {aggregate: index, value: systolic_bp}

@@ -59,13 +59,22 @@ public final class AssumedStatistics {
     return values;
   }
 
+  /** Whether the assumptions determine the statistics: they have no weights, entries or strata. */
+  public static boolean isDetermined(Measure measure) {
+    return !(measure instanceof Measure.WeightedMean
+        || measure instanceof Measure.RiskCurve
+        || measure instanceof Measure.SegmentRegression);
+  }
+
   /** Whether the statistics of {@code measure} depend on the assumed events. */
   public static boolean needsEvents(Measure measure) {
     return switch (measure) {
       case Measure.Count _, Measure.Quantiles _ -> false;
       case Measure.Mean mean -> MeasureStatistics.listCountedValues(mean.value()).size() == 2;
       case Measure.LinearRegression regression -> regression.outcome().isDiscrete();
+      case Measure.WeightedMean mean -> mean.isRate();
       case Measure.Rate _,
+          Measure.RiskCurve _,
           Measure.StandardizedRate _,
           Measure.Incidence _,
           Measure.Survival _,
@@ -92,6 +101,8 @@ public final class AssumedStatistics {
       case Measure.LinearRegression regression -> addMoments(new RegressionMoments(regression));
       case Measure.PatternRegression regression -> addPatterns(regression);
       case Measure.NewtonRegression regression -> addFitStart(regression);
+      case Measure.WeightedMean _, Measure.RiskCurve _, Measure.SegmentRegression _ ->
+          throw new IllegalArgumentException("the measure has no assumed statistics");
     }
   }
 

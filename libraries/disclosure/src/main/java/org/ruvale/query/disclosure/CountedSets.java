@@ -40,7 +40,9 @@ final class CountedSets {
       case Measure.Incidence incidence -> builder.addEventSets(incidence.event());
       case Measure.Mean mean -> builder.addValueSets(mean);
       case Measure.Survival survival -> builder.addLifeTableSets(survival);
+      case Measure.WeightedMean mean -> builder.addWeightedSets(mean);
       case Measure.Count _,
+          Measure.RiskCurve _,
           Measure.Quantiles _,
           Measure.LinearRegression _,
           Measure.EventRegression _ -> {}
@@ -60,6 +62,16 @@ final class CountedSets {
         Expression hasValue = equal(mean.value().steps(), constant(values.get(row)));
         addSet(hasValue, selectRows(row, row + 1), "/mean");
       }
+    }
+  }
+
+  /** The weights of some units may be known, so the estimate counts as showing its events. */
+  private void addWeightedSets(Measure.WeightedMean mean) {
+    if (mean.value().range() == 1) {
+      int end = mean.weight().getRowsPerCell();
+      String pointer = mean.isRate() ? "/rate" : "/mean";
+      addSet(mean.value().steps(), selectRows(end, 2 * end), pointer);
+      addSet(not(mean.value().steps()), selectRows(0, end), pointer);
     }
   }
 

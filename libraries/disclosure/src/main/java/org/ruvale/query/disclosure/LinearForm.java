@@ -2,6 +2,9 @@ package org.ruvale.query.disclosure;
 
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
+import static org.ruvale.query.expression.Expressions.divide;
+import static org.ruvale.query.expression.Expressions.multiply;
+import static org.ruvale.query.expression.Expressions.remainder;
 import static org.ruvale.query.expression.Expressions.select;
 
 import java.util.LinkedHashMap;
@@ -19,6 +22,8 @@ import org.ruvale.query.plan.Tabulation.Tally;
 record LinearForm(Map<Total, Long> coefficients) {
   static final LinearForm ZERO = new LinearForm(Map.of());
   static final LinearForm UNIT_COUNT = of(new Histogram(List.of(), false), 0);
+
+  private static final int DIGIT_BASE = 16;
 
   record Total(Tally tally, int cell) {}
 
@@ -62,6 +67,41 @@ record LinearForm(Map<Total, Long> coefficients) {
       restricted.merge(replacement, value, Math::addExact);
     });
     return new LinearForm(restricted);
+  }
+
+  /** Returns the same combination, with each unit's addend times the non-negative {@code value}. */
+  LinearForm multiplyBy(Expression value) {
+    if (value.isConstant()) {
+      return times(value.getRange().min());
+    }
+    LinearForm result = ZERO;
+    for (var entry : coefficients.entrySet()) {
+      LinearForm product =
+          switch (entry.getKey().tally) {
+            case Histogram(List<Factor> factors, boolean _) ->
+                factors.isEmpty()
+                    ? sumProducts(value, TRUE)
+                    : sumByDigits(factors, entry.getKey().cell, value);
+            case ProductSum(Expression left, Expression right) ->
+                sumProducts(left, multiply(right, value));
+          };
+      result = result.plus(product, entry.getValue());
+    }
+    return result;
+  }
+
+  /** Sums {@code value} in one cell of {@code factors}, by a histogram of each of its digits. */
+  private static LinearForm sumByDigits(List<Factor> factors, int cell, Expression value) {
+    var sum = new LinkedHashMap<Total, Long>();
+    for (long unit = 1; unit <= value.getRange().max(); unit *= DIGIT_BASE) {
+      var digit = new Factor(remainder(divide(value, unit), DIGIT_BASE), DIGIT_BASE);
+      var histogram =
+          new Histogram(Stream.concat(factors.stream(), Stream.of(digit)).toList(), false);
+      for (int level = 1; level < DIGIT_BASE; level++) {
+        sum.merge(new Total(histogram, cell * DIGIT_BASE + level), level * unit, Math::addExact);
+      }
+    }
+    return new LinearForm(sum);
   }
 
   /** Cell c of {@code factors} is cell 2c + 1 of the result where {@code condition} holds. */

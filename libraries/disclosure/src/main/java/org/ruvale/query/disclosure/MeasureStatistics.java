@@ -55,6 +55,9 @@ public final class MeasureStatistics {
         yield thresholdEventAndComplement(List.of(), event, List.of(new Row(vector, centredTime)));
       }
       case Measure.Survival survival -> specifySurvival(survival);
+      case Measure.RiskCurve curve -> new CurveStatistics(curve).toSection();
+      case Measure.WeightedMean mean -> WeightStatistics.specifyMean(mean);
+      case Measure.SegmentRegression regression -> new SegmentStatistics(regression).toSection();
       case Measure.LinearRegression regression -> new RegressionMoments(regression).toSection();
       case Measure.NewtonRegression regression -> FitStatistics.specifyStart(regression);
       case Measure.PatternRegression(

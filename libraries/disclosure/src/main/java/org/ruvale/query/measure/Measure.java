@@ -43,6 +43,19 @@ public sealed interface Measure {
   record Survival(Factor slot, List<List<Long>> widths, List<BigDecimal> edges, Expression event)
       implements Measure {}
 
+  /**
+   * A life table with competing events, delayed entry or weights.
+   *
+   * @param entry 0 before the first edge, and 1 at it; else 1 plus the subinterval of the unit's
+   *     first time step at risk. The first subinterval is then the time of the first edge alone.
+   */
+  record RiskCurve(
+      Survival table, @Nullable Expression competingEvent, @Nullable Factor entry, Weight weight)
+      implements Measure {}
+
+  /** A weighted mean, or a rate as that of its event. */
+  record WeightedMean(BoundedValue value, boolean isRate, Weight weight) implements Measure {}
+
   record LinearRegression(List<RegressionTerm> covariates, RegressionTerm outcome)
       implements Measure {}
 
@@ -51,9 +64,6 @@ public sealed interface Measure {
     Model model();
 
     List<RegressionTerm> covariates();
-
-    /** Returns null for a logistic model. */
-    @Nullable FollowUp followUp();
   }
 
   /** A model with few covariate patterns. Their table is sufficient, and needs one pass. */
@@ -77,6 +87,21 @@ public sealed interface Measure {
       return new NewtonRegression(model, covariates, event, newFollowUp, usesTable);
     }
   }
+
+  /**
+   * A model with weights, strata, covariates that change or, in a Cox model, delayed entry.
+   *
+   * @param covariates without numbers, and with their values at the unit's exit
+   * @param time null for a logistic model
+   */
+  record SegmentRegression(
+      Model model,
+      List<RegressionTerm> covariates,
+      List<Factor> strata,
+      Expression event,
+      @Nullable PersonTime time,
+      Weight weight)
+      implements EventRegression {}
 
   enum Model {
     LOGISTIC,

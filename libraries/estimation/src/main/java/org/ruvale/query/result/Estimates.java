@@ -72,6 +72,26 @@ final class Estimates {
         : formatExact(BigDecimal.valueOf(share).round(new MathContext(2, mode)));
   }
 
+  /**
+   * Writes an estimate rounded to a power of ten of at most a twentieth of its interval, and the
+   * interval rounded outwards. Ten digits would have one solution for the counts behind them.
+   */
+  static void writeRounded(
+      ObjectNode cell,
+      String field,
+      String intervalField,
+      double value,
+      double lower,
+      double upper) {
+    double inverseStep = StrictMath.pow(10, Math.ceil(-StrictMath.log10((upper - lower) / 20)));
+    cell.set(field, formatNumber(Math.rint(value * inverseStep) / inverseStep));
+    cell.set(
+        intervalField,
+        formatNumbers(
+            Math.floor(lower * inverseStep) / inverseStep,
+            Math.ceil(upper * inverseStep) / inverseStep));
+  }
+
   static String formatPercent(JsonNode share) {
     return share.decimalValue().movePointRight(2).toPlainString() + "%";
   }

@@ -138,7 +138,7 @@ record GeneralizedLinearModel(List<Row> rows, boolean isLogistic) {
     return isLogistic ? mean * (1 - mean) : mean;
   }
 
-  private static Optional<RealMatrix> invertPositiveDefinite(double[][] matrix) {
+  static Optional<RealMatrix> invertPositiveDefinite(double[][] matrix) {
     try {
       var decomposition = new CholeskyDecomposition(createRealMatrix(matrix), 1, MIN_PIVOT);
       return Optional.of(decomposition.getSolver().getInverse());

@@ -1,7 +1,5 @@
 package org.ruvale.query.result;
 
-import java.util.function.IntPredicate;
-
 import static java.math.BigDecimal.ONE;
 import static java.math.BigDecimal.ZERO;
 import static org.hipparchus.linear.MatrixUtils.createRealMatrix;
@@ -15,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.hipparchus.linear.EigenDecompositionSymmetric;
 import org.hipparchus.linear.RealMatrix;
@@ -134,10 +133,18 @@ final class LinearEstimator {
         }
       }
       IntPredicate countsFewUnits = i -> !showsMoments && restsOnFewUnits(i, inverse, released);
-int[] shownIndexes =
-IntStream.range(0, size).map(i -> isShown[i] && fitted.contains(i) && !countsFewUnits.test(i) ? i : -1).toArray();
+      int[] shownIndexes =
+          IntStream.range(0, size)
+              .map(i -> isShown[i] && fitted.contains(i) && !countsFewUnits.test(i) ? i : -1)
+              .toArray();
       fitModel(scaled, inverse, fitted.size(), shownIndexes, released)
-          .writeFit(cell, null, column -> isShown[column] && countsFewUnits.test(column) ? NullCoefficients.NEARLY_COLLINEAR : explainRareColumn(column, released));
+          .writeFit(
+              cell,
+              null,
+              column ->
+                  isShown[column] && countsFewUnits.test(column)
+                      ? NullCoefficients.NEARLY_COLLINEAR
+                      : explainRareColumn(column, released));
     }
     double outcomeMean = scaled.getEntry(0, size) / scaled.getEntry(0, 0);
     double variance =
@@ -161,16 +168,16 @@ IntStream.range(0, size).map(i -> isShown[i] && fitted.contains(i) && !countsFew
   }
 
   /**
- * If only k units separate a level from the other columns, its entry of the inverse of X'X is at
- * least 1 / k, and its standard error counts them. A Boolean's contrast spans 2.
- */
-private boolean restsOnFewUnits(int column, RealMatrix inverse, Released released) {
-  RegressionTerm term = terms.get(columns.get(column).contrast.term());
-  double factor = inverse.getEntry(column, column) * (term.isMultilevel() ? 1 : 4);
-  return column > 0 && term.isDiscrete() && factor * (released.getMinUnitCount() - 1) >= 1;
-}
+   * If only k units separate a level from the other columns, its entry of the inverse of X'X is at
+   * least 1 / k, and its standard error counts them. A Boolean's contrast spans 2.
+   */
+  private boolean restsOnFewUnits(int column, RealMatrix inverse, Released released) {
+    RegressionTerm term = terms.get(columns.get(column).contrast.term());
+    double factor = inverse.getEntry(column, column) * (term.isMultilevel() ? 1 : 4);
+    return column > 0 && term.isDiscrete() && factor * (released.getMinUnitCount() - 1) >= 1;
+  }
 
-/** Returns why {@code column} may not be shown. The intercept depends on all references. */
+  /** Returns why {@code column} may not be shown. The intercept depends on all references. */
   private String explainRareColumn(int column, Released released) {
     Optional<RegressionTerm> rareReference =
         IntStream.range(1, terms.size())

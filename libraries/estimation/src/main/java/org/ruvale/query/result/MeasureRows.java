@@ -46,6 +46,22 @@ record MeasureRows(JsonNode result, JsonNode query, JsonNode measure) {
   private static final List<String> VECTOR_ELEMENTS =
       List.of("quantile", "coefficient", "standard_error", "confidence_interval", "clamped_share");
 
+  private static final String INCIDENCE = "cumulative_incidence";
+
+  /** The columns that a measure with a {@code weight} lacks. */
+  private static final List<String> UNWEIGHTED_COLUMNS =
+      List.of(
+          "suppressed_counts",
+          "at_risk",
+          "entered",
+          "events",
+          "censored",
+          "competing_events",
+          "standard_deviation",
+          "clamped_mean",
+          "clamped_share",
+          "estimand");
+
   /** The fields of a result that each row repeats. */
   private static final List<String> RESULT_FIELDS = List.of("truncated_share", "dummy_data");
 
@@ -62,6 +78,20 @@ record MeasureRows(JsonNode result, JsonNode query, JsonNode measure) {
         columns.add("outcome_clamped_share");
       }
       columns.add("estimand");
+    }
+    if (getType().equals("survival")) {
+      if (measure.has("competing_event")) {
+        columns.add(columns.indexOf("survival"), "competing_events");
+        columns.addAll(List.of(INCIDENCE, INCIDENCE + "_lower_95", INCIDENCE + "_upper_95"));
+      }
+      if (measure.has("entry")) {
+        columns.add(columns.indexOf("events"), "entered");
+      }
+    }
+    if (measure.has("weight")) {
+      columns.removeAll(UNWEIGHTED_COLUMNS);
+      columns.remove("count");
+      columns.addFirst("count");
     }
     if (measure.has("standardize")) {
       columns.add("crude_rate");
@@ -138,6 +168,8 @@ record MeasureRows(JsonNode result, JsonNode query, JsonNode measure) {
     source.forEachEntry((name, value) -> {
       if (name.equals("confidence_interval") && value.isArray()) {
         row.set("lower_95", value.get(0)).set("upper_95", value.get(1));
+      } else if (name.equals(INCIDENCE + "_interval") && value.isArray()) {
+        row.set(INCIDENCE + "_lower_95", value.get(0)).set(INCIDENCE + "_upper_95", value.get(1));
       } else if (value.isValueNode() && !value.isNull()) {
         row.set(name, value);
       }

@@ -1,8 +1,5 @@
 package org.ruvale.query.result;
 
-import org.ruvale.query.disclosure.Released;
-import org.ruvale.query.measure.Measure.Model;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +9,8 @@ import org.hipparchus.linear.EigenDecompositionSymmetric;
 import org.hipparchus.linear.MatrixUtils;
 import org.hipparchus.linear.RealMatrix;
 import org.hipparchus.linear.RealVector;
+import org.ruvale.query.disclosure.Released;
+import org.ruvale.query.measure.Measure.Model;
 
 /** Finds and words the one cause of a null coefficient, with its remedy. */
 final class NullCoefficients {
@@ -26,17 +25,18 @@ final class NullCoefficients {
   private static final double MIN_NAMED_SHARE = 0.05;
 
   static final String NEARLY_COLLINEAR =
-"too few persons separate the term from the others, so its standard error would count them; drop or combine correlated covariates";
+      "too few persons separate the term from the others, so its standard error would count them; drop or combine correlated covariates";
 
-private NullCoefficients() {}
+  private NullCoefficients() {}
 
-/**
- * Whether the information of a level, given the other terms, can be that of too few units. A unit
- * adds at most a quarter to it in a logistic model, and about one event in the others.
- */
-static boolean restsOnFewUnits(double inverseInformation, Model model, Released released) {
-  return inverseInformation * (released.getMinUnitCount() - 1) >= (model == Model.LOGISTIC ? 4 : 1);
-}
+  /**
+   * Whether the information of a level, given the other terms, can be that of too few units. A unit
+   * adds at most a quarter to it in a logistic model, and about one event in the others.
+   */
+  static boolean restsOnFewUnits(double inverseInformation, Model model, Released released) {
+    return inverseInformation * (released.getMinUnitCount() - 1)
+        >= (model == Model.LOGISTIC ? 4 : 1);
+  }
 
   /** Returns the warning for the coefficients of {@code termNames}. */
   static String describeNulls(List<String> termNames, String cause) {

@@ -4,6 +4,7 @@ import static org.ruvale.query.expression.Expressions.TRUE;
 
 import java.util.BitSet;
 import java.util.List;
+import org.ruvale.query.disclosure.CurveStatistics;
 import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Study;
@@ -112,6 +113,12 @@ final class NullTimeSelection {
   }
 
   private static double countEvents(Measure measure, Released released) {
+    if (measure instanceof Measure.RiskCurve curve) {
+      var layout = new CurveStatistics(curve);
+      return new WeightedCells(released, curve.weight(), 1)
+          .sumCells(layout.listEventCells(layout.getIntervalCount()))
+          .count();
+    }
     if (!(measure instanceof Measure.Survival survival)) {
       return released.getThresholdedCount(released.release().thresholds().size() - 1);
     }
@@ -130,7 +137,13 @@ final class NullTimeSelection {
       return;
     }
     for (ObjectNode parent : CohortTables.listCellAndIntervals(cell)) {
-      List.of("rate", "survival", "confidence_interval").stream()
+      List.of(
+              "rate",
+              "survival",
+              "confidence_interval",
+              "cumulative_incidence",
+              "cumulative_incidence_interval")
+          .stream()
           .filter(parent::has)
           .forEach(parent::putNull);
       parent.remove("warning");

@@ -44,9 +44,6 @@ final class PatternEstimator {
   /** A coefficient's information must exceed its noise by this many standard deviations. */
   private static final double MIN_SIGNAL_TO_NOISE = 4;
 
-  /** What a standard error gains, relative to itself, where a count equals its threshold. */
-  private static final double SELECTION_WIDENING = 1;
-
   /** Fewer units than this many standard deviations of their noise may be none. */
   private static final double MAX_EMPTY_DEVIATIONS = 3;
 
@@ -170,7 +167,16 @@ final class PatternEstimator {
     GeneralizedLinearModel fitted = modelAt.apply(coefficients);
     RegressionFit fit = summarizeFit(fitted, solution.get(), columns, biases, peakBiases.get());
     int[] indexes = listReleasableIndexes(columns);
-fit.writeFit(cell, ratioField, x -> causes.get(x).orElseGet(() -> restsOnFewUnits(indexes[x], solution.get(), columns) ? NullCoefficients.NEARLY_COLLINEAR : explainInstability(columns)));
+    fit.writeFit(
+        cell,
+        ratioField,
+        x ->
+            causes
+                .get(x)
+                .orElseGet(() ->
+                    restsOnFewUnits(indexes[x], solution.get(), columns)
+                        ? NullCoefficients.NEARLY_COLLINEAR
+                        : explainInstability(columns)));
     if (cox.isPresent()) {
       double[] noBiases = new double[biases.length];
       RealMatrix unbinned =
@@ -196,13 +202,15 @@ fit.writeFit(cell, ratioField, x -> causes.get(x).orElseGet(() -> restsOnFewUnit
   }
 
   /** Whether the standard error at {@code index} could count the few units of a pair of levels. */
-private boolean restsOnFewUnits(int index, Solution solution, List<Column> columns) {
-  return index > 0 && columns.get(index - 1).level != NUMBER
-    && NullCoefficients.restsOnFewUnits(solution.inverseInformation().getEntry(index, index), measure.model(), released)
-    && !protectsLevelPairs();
-}
+  private boolean restsOnFewUnits(int index, Solution solution, List<Column> columns) {
+    return index > 0
+        && columns.get(index - 1).level != NUMBER
+        && NullCoefficients.restsOnFewUnits(
+            solution.inverseInformation().getEntry(index, index), measure.model(), released)
+        && !protectsLevelPairs();
+  }
 
-private String explainInstability(List<Column> columns) {
+  private String explainInstability(List<Column> columns) {
     RealMatrix gram = createRealMatrix(1 + columns.size(), 1 + columns.size());
     for (Cell cell : keptCells) {
       RealVector row = createRealVector(createDesignRow(cell, columns));
@@ -505,11 +513,12 @@ private String explainInstability(List<Column> columns) {
   }
 
   private double computeSelectionWidening(Support support) {
-    double overshoot = Math.max(0, support.count - released.getThreshold(support.termCount));
-    double variance =
-        Math.max(1, support.count) * released.getDesignEffect()
-            + released.getCountVariance(support.termCount);
-    return 1 + SELECTION_WIDENING * StrictMath.exp(-overshoot * overshoot / (2 * variance));
+    return ThresholdSelection.computeErrorWidening(
+        released,
+        new Released.NoisyCount(
+            support.count,
+            released.getCountVariance(support.termCount),
+            released.getThreshold(support.termCount)));
   }
 
   /** Returns the index in the fit of each of the result's terms, or -1 if it may not be shown. */

@@ -1,6 +1,5 @@
 package org.ruvale.query.result;
 
-
 import static org.ruvale.query.result.Estimates.NORMAL_QUANTILE;
 import static org.ruvale.query.result.Estimates.formatNumber;
 import static org.ruvale.query.result.Estimates.formatNumbers;
@@ -130,8 +129,8 @@ record RegressionFit(double[] coefficients, RealMatrix covariance, int[] shownIn
   }
 
   /**
-   * Where {@code covariance} is withheld, rounds each standard error up to two digits, and widens its
-   * interval. With ten digits, each is one more equation in the counts of the pairs of levels.
+   * Where {@code covariance} is withheld, rounds each standard error up to two digits, and widens
+   * its interval. With ten digits, each is one more equation in the counts of the pairs of levels.
    */
   static void roundStandardErrors(ObjectNode cell) {
     JsonNode errors = cell.path("standard_errors");

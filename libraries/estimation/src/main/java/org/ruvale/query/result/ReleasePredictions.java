@@ -71,6 +71,12 @@ public final class ReleasePredictions {
 
   private void writePrediction(Assumptions assumptions, ObjectNode prediction) {
     prediction.put("estimate", describeEstimate());
+    if (!AssumedStatistics.isDetermined(measure)) {
+      prediction.put(
+          "note",
+          "the assumptions do not describe weight, strata, split_at, entry or competing_event; predict the measure without them");
+      return;
+    }
     if (assumptions.eventCount() == null && AssumedStatistics.needsEvents(measure)) {
       prediction.put("note", "assume events for this measure");
       return;
@@ -161,6 +167,8 @@ public final class ReleasePredictions {
       case Measure.Count _ -> "count";
       case Measure.Rate _, Measure.StandardizedRate _, Measure.Incidence _ -> "rate";
       case Measure.Mean _ -> "mean";
+      case Measure.WeightedMean x -> x.isRate() ? "rate" : "mean";
+      case Measure.RiskCurve x -> "survival at " + x.table().edges().getLast().toPlainString();
       case Measure.Quantiles x -> "quantile " + x.probabilities().getFirst().toPlainString();
       case Measure.Survival x -> "survival at " + x.edges().getLast().toPlainString();
       case Measure.LinearRegression _, Measure.EventRegression _ ->

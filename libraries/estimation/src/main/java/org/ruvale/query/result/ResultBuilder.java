@@ -244,8 +244,14 @@ public final class ResultBuilder {
             default -> "the persons without each value";
           };
       case Measure.Quantiles _ -> "the persons on each side of some bin edge";
-      case Measure.Count _, Measure.Survival _, Measure.LinearRegression _ -> "the persons";
-      case Measure.EventRegression model when model.followUp() != null -> "the events";
+      case Measure.WeightedMean mean ->
+          mean.isRate()
+              ? "the events and the non-events"
+              : "the sums of the distances from min and from max, in multiples of max - min";
+      case Measure.Count _, Measure.Survival _, Measure.RiskCurve _, Measure.LinearRegression _ ->
+          "the persons";
+      case Measure.EventRegression model when model.model() != Measure.Model.LOGISTIC ->
+          "the events";
       case Measure.Rate _,
           Measure.StandardizedRate _,
           Measure.Incidence _,
@@ -312,6 +318,12 @@ public final class ResultBuilder {
           (released, cell) -> SummaryEstimators.writeIncidence(incidence.days(), released, cell);
       case Measure.Survival survival ->
           (released, cell) -> new SurvivalEstimator(survival, released).writeCell(cell);
+      case Measure.RiskCurve curve ->
+          (released, cell) -> new RiskCurveEstimator(curve, released).writeCell(cell);
+      case Measure.WeightedMean mean ->
+          (released, cell) -> new WeightedMeanEstimator(mean, released).writeCell(cell);
+      case Measure.SegmentRegression regression ->
+          (released, cell) -> new SegmentEstimator(regression, released).writeCell(cell);
       case Measure.LinearRegression regression -> new LinearEstimator(regression)::writeCell;
       case Measure.NewtonRegression regression ->
           (released, cell) -> NewtonEstimator.writeFit(regression, released, cell);

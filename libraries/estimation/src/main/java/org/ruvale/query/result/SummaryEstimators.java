@@ -119,15 +119,7 @@ final class SummaryEstimators {
       cell.set("confidence_interval", formatNumbers(lower, upper));
       return;
     }
-    // Ten digits have one solution for the strata's counts. This step is at most a twentieth of the
-    // interval.
-    double inverseStep = StrictMath.pow(10, Math.ceil(-StrictMath.log10((upper - lower) / 20)));
-    cell.set("rate", formatNumber(Math.rint(rate * inverseStep) / inverseStep));
-    cell.set(
-        "confidence_interval",
-        formatNumbers(
-            Math.floor(lower * inverseStep) / inverseStep,
-            Math.ceil(upper * inverseStep) / inverseStep));
+    Estimates.writeRounded(cell, "rate", "confidence_interval", rate, lower, upper);
   }
 
   /**
@@ -202,7 +194,7 @@ final class SummaryEstimators {
    *
    * @param maxHazard the rate times {@code max}
    */
-  private static double boundDispersion(double maxHazard, long events, long nonEvents) {
+  static double boundDispersion(double maxHazard, long events, long nonEvents) {
     double excess = Math.min(maxHazard, 2.0 * events / Math.max(1, nonEvents));
     return Math.min(MAX_DISPERSION, 1 + excess);
   }

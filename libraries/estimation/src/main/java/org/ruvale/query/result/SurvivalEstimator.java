@@ -27,7 +27,7 @@ final class SurvivalEstimator {
   /** The largest part of an interval whose hazard is pooled for want of units at risk. */
   private static final double MAX_POOLED_SHARE = 0.25;
 
-  private static final String FEW_EVENTS =
+  static final String FEW_EVENTS =
       "survival is null: too few events occurred since the previous estimate; use wider bins or a"
           + " larger epsilon";
 

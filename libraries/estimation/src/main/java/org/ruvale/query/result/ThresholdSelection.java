@@ -68,6 +68,14 @@ record ThresholdSelection(double threshold, Noise noise, int minCount) {
         count.noiseVariance() / limit / limit);
   }
 
+  /** Returns the factor of a standard error that rests on {@code count}: 2 at its threshold. */
+  static double computeErrorWidening(Released released, Released.NoisyCount count) {
+    double overshoot = Math.max(0, count.value() - count.threshold());
+    double variance =
+        Math.max(1, count.value()) * released.getDesignEffect() + count.noiseVariance();
+    return 1 + StrictMath.exp(-overshoot * overshoot / (2 * variance));
+  }
+
   /** The arguments are in persons. */
   private static double getSelectionFactor(
       Released released, double count, double threshold, double noiseVariance) {

@@ -26,7 +26,9 @@ import java.util.stream.LongStream;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Interval;
 import org.ruvale.query.expression.Operator;
+import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.Dimension;
+import org.ruvale.query.measure.RegressionTerm;
 import org.ruvale.query.plan.Tabulation.Factor;
 import org.ruvale.query.syntax.DocumentNode;
 import tools.jackson.databind.JsonNode;
@@ -56,6 +58,17 @@ record Categorical(Expression level, Expression present, List<JsonNode> labels, 
                 Bins.read(
                     node.getField("bins"),
                     value.type() == SqlType.DATE ? value : value.requireType(SqlType.NUMBER))));
+  }
+
+  /** Returns the regression term that {@code node} defines. */
+  RegressionTerm toTerm(String name, DocumentNode node) {
+    if (labels.size() < 2) {
+      throw node.createError("a regression term needs at least two levels or bins");
+    }
+    return new RegressionTerm(
+        name,
+        new BoundedValue(level, labels.size() - 1, 0, 0),
+        isBoolean ? List.of() : labels.stream().map(JsonNode::asString).toList());
   }
 
   /** Adds the level {@code null} if the value can be null. */

@@ -18,6 +18,9 @@ record CoxIntervals(
   /** Each interval adds noise to each pattern's sums. */
   static final CoxIntervals FOR_TABLE = new CoxIntervals(3.1, 1.0 / 12, 92, 0.41);
 
+  /** These intervals add no noise to a pattern's events, so they can be narrower. */
+  static final CoxIntervals FOR_SEGMENTS = new CoxIntervals(2.1, 1.0 / 48, 16, 0.17);
+
   /** Returns the edges, in steps of the time, which include those of {@code bins}. */
   List<Long> splitBins(Bins bins, double daysPerStep) {
     long origin = bins.listScaledEdges().getFirst();

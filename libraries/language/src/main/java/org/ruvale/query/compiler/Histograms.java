@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Interval;
 import org.ruvale.query.measure.FollowUp;
@@ -53,19 +54,30 @@ final class Histograms {
   /**
    * Each interval includes its upper edge, as the Kaplan-Meier estimate at that time does. The
    * units that are censored in its last step have a cell of their own, and are at risk throughout.
+   *
+   * @param refinement multiplies the subintervals
+   * @param splitsFirstStep whether the time of the first edge is a subinterval of its own
    */
-  static Measure createLifeTable(Bins queryBins, Expression event, int groupCount) {
+  static Measure.Survival createLifeTable(
+      Bins queryBins, Expression event, int groupCount, int refinement, boolean splitsFirstStep) {
     Bins bins = queryBins.closeOnRight();
     int targetCount =
         Math.min(
-            Math.ceilDiv(TARGET_SUBINTERVALS, bins.getCount()),
+            Math.ceilDiv(refinement * TARGET_SUBINTERVALS, bins.getCount()),
             MAX_SUBINTERVALS_IN_ALL_GROUPS / (groupCount * bins.getCount()));
     var edges = new ArrayList<Long>();
     var widths = new ArrayList<List<Long>>();
     long end = bins.listScaledEdges().getFirst();
     for (long width : bins.listWidths()) {
-      long count = Math.clamp(targetCount, 1, Math.min(width, MAX_SUBINTERVALS_PER_INTERVAL));
+      long count =
+          Math.clamp(
+              targetCount, 1, Math.min(width, (long) refinement * MAX_SUBINTERVALS_PER_INTERVAL));
       widths.add(LongStream.range(0, count).map(x -> (width + x) / count).boxed().toList());
+      if (splitsFirstStep && widths.size() == 1 && widths.getFirst().getFirst() > 1) {
+        List<Long> first = widths.getFirst();
+        widths.set(
+            0, Stream.concat(Stream.of(1L, first.getFirst() - 1), first.stream().skip(1)).toList());
+      }
       for (long subintervalWidth : widths.getLast()) {
         end += subintervalWidth;
         edges.add(end);
@@ -111,9 +123,26 @@ final class Histograms {
         daysPerStep / FollowUp.COX_STEP_DIVISOR);
   }
 
-  /** Returns the number of {@code edges} that the value reaches. */
+  /**
+   * Returns {@link Measure.RiskCurve#entry}. A unit is at risk from the step after {@code entry}.
+   */
+  static Factor createEntryFactor(Bins bins, Measure.Survival table, Expression entry) {
+    long start = bins.listScaledEdges().getFirst();
+    var edges = new ArrayList<Long>();
+    for (long width : table.widths().stream().flatMap(List::stream).toList()) {
+      edges.add(edges.size() < 2 ? start : Math.max(edges.getLast(), start - 1));
+      start += width;
+    }
+    return createFactor(entry, edges);
+  }
+
   private static Factor createFactor(Bins bins, List<Long> edges) {
+    return createFactor(bins.value().value(), edges);
+  }
+
+  /** Returns the number of {@code edges} that {@code value} reaches. */
+  static Factor createFactor(Expression value, List<Long> edges) {
     List<Long> levels = LongStream.rangeClosed(0, edges.size()).boxed().toList();
-    return new Factor(step(bins.value().value(), edges, levels), levels.size());
+    return new Factor(step(value, edges, levels), levels.size());
   }
 }

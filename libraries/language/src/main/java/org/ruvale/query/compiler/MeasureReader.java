@@ -32,10 +32,10 @@ import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Measure.Model;
 import org.ruvale.query.measure.RegressionTerm;
 import org.ruvale.query.measure.Study;
+import org.ruvale.query.measure.Weight;
 import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.plan.Tabulation.Factor;
 import org.ruvale.query.syntax.DocumentNode;
-import tools.jackson.databind.JsonNode;
 
 /** Reads one measure, and collects the conditions for a unit to take part in it. */
 final class MeasureReader {
@@ -56,6 +56,9 @@ final class MeasureReader {
 
   /** The groups' steps run one after another. */
   private static final int MAX_GROUPS_OF_STEPS_ON_TABLE = 4;
+
+  /** The noise of each cell is propagated to each edge. */
+  private static final int MAX_CURVE_BINS = 120;
 
   private final PersonScope scope;
   private final Expression cohort;
@@ -98,27 +101,49 @@ final class MeasureReader {
         checkMeasureFields(node);
         yield new Measure.Count();
       }
-      case "rate" -> readRate(checkMeasureFields(node, "event", "standardize"));
-      case "mean" -> readMean(checkMeasureFields(node, "value", "min", "max"));
+      case "rate" -> readRate(checkMeasureFields(node, "event", "standardize", "weight"));
+      case "mean" -> readMean(checkMeasureFields(node, "value", "min", "max", "weight"));
       case "quantiles" -> readQuantiles(checkMeasureFields(node, "value", "bins", "probabilities"));
-      case "incidence" -> readIncidence(checkMeasureFields(node, "time", "event", "max"));
-      case "survival" -> {
-        Bins bins = readTimeBins(checkMeasureFields(node, "time", "event", "bins"));
-        yield Histograms.createLifeTable(bins, readEvent(node), groupCount);
-      }
+      case "incidence" -> readIncidence(checkMeasureFields(node, "time", "event", "max", "entry"));
+      case "survival" ->
+          readSurvival(
+              checkMeasureFields(
+                  node, "time", "event", "bins", "competing_event", "entry", "weight"));
       case "linear_regression" -> readLinear(checkMeasureFields(node, "outcome", "covariates"));
       case "logistic_regression" -> {
-        checkMeasureFields(node, "outcome", "covariates");
+        checkMeasureFields(node, "outcome", "covariates", "weight");
         Expression event = scope.bindCondition(node.getField("outcome")).value();
-        yield readModel(node, Model.LOGISTIC, event, null);
+        yield SegmentReader.isRequired(node)
+            ? readSegments(node, Model.LOGISTIC, event, null)
+            : readModel(node, Model.LOGISTIC, event, null);
       }
       case "poisson_regression" ->
-          readPoisson(checkMeasureFields(node, "time", "event", "max", "covariates"));
-      default -> readCox(checkMeasureFields(node, "time", "event", "bins", "covariates"));
+          readPoisson(
+              checkMeasureFields(
+                  node, "time", "event", "max", "covariates", "entry", "split_at", "weight"));
+      default ->
+          readCox(
+              checkMeasureFields(
+                  node,
+                  "time",
+                  "event",
+                  "bins",
+                  "covariates",
+                  "entry",
+                  "split_at",
+                  "strata",
+                  "weight"));
     };
   }
 
   private Measure readRate(DocumentNode node) {
+    if (node.findField("weight").isPresent()) {
+      checkArgument(
+          node.findField("standardize").isEmpty(),
+          "a rate has weight or standardize, not both; add the strata to the model of the score");
+      return new Measure.WeightedMean(
+          new BoundedValue(readEvent(node), 1, 0, 0), true, readWeight(node));
+    }
     if (node.findField("standardize").isEmpty()) {
       return new Measure.Rate(readEvent(node));
     }
@@ -150,7 +175,67 @@ final class MeasureReader {
   }
 
   private Measure readMean(DocumentNode node) {
-    return new Measure.Mean(readBounded(node), readExcesses(node));
+    var mean = new Measure.Mean(readBounded(node), readExcesses(node));
+    if (node.findField("weight").isEmpty()) {
+      return mean;
+    }
+    checkArgument(
+        mean.excesses().isEmpty(),
+        "a weighted mean does not measure what min and max remove; bound the value in cohort, or write CASE WHEN v IS NOT NULL THEN LEAST(GREATEST(v, min), max) END");
+    return new Measure.WeightedMean(mean.value(), false, readWeight(node));
+  }
+
+  private Weight readWeight(DocumentNode node) {
+    return WeightReader.readWeight(node, scope, conditions);
+  }
+
+  private Measure readSurvival(DocumentNode node) {
+    Bins bins = readTimeBins(node);
+
+    Expression competingEvent =
+        node.findField("competing_event").map(x -> scope.bindCondition(x).value()).orElse(null);
+    SqlValue entry = readEntry(node, bins.value(), bins.edges().getLast());
+    Weight weight = readWeight(node);
+    if (competingEvent == null && entry == null && !weight.isPresent()) {
+      return Histograms.createLifeTable(bins, readEvent(node), groupCount, 1, false);
+    }
+    checkArgument(
+        bins.getCount() <= MAX_CURVE_BINS,
+        "with competing_event, entry or weight, a curve has at most %s bins",
+        MAX_CURVE_BINS);
+    // Entries and competing events have an unknown order within a subinterval, as censorings do.
+    Measure.Survival table =
+        Histograms.createLifeTable(
+            bins, readEvent(node), groupCount, entry == null ? 3 : 5, entry != null);
+    return new Measure.RiskCurve(
+        table,
+        competingEvent,
+        entry == null ? null : Histograms.createEntryFactor(bins, table, entry.value()),
+        weight);
+  }
+
+  /** Leaves out the units that enter at or after their exit or {@code end}. */
+  private @Nullable SqlValue readEntry(DocumentNode node, SqlValue exit, BigDecimal end) {
+    if (node.findField("entry").isEmpty()) {
+      return null;
+    }
+    SqlValue entry = SegmentReader.readTime(node.getField("entry"), node, scope, exit);
+    addTimeCondition(
+        and(
+            SqlOperators.compare("<", entry, exit).value(),
+            SqlOperators.compare("<", entry, SqlValue.ofLiteral(end)).value()));
+    return entry;
+  }
+
+  /** Keeps the units with a null time, which are counted apart. */
+  private void addTimeCondition(Expression condition) {
+    conditions.add(nullTime == null ? condition : or(not(nullTime.hasTime()), condition));
+  }
+
+  private Measure readSegments(
+      DocumentNode node, Model model, Expression event, SegmentReader.@Nullable Times times) {
+    return new SegmentReader(node, scope, getFacts(), conditions)
+        .readModel(model, event, times, groupCount);
   }
 
   private List<Excess> readExcesses(DocumentNode node) {
@@ -182,6 +267,13 @@ final class MeasureReader {
         and(
             SqlOperators.compare(">=", time, SqlValue.ofLiteral(BigDecimal.ZERO)).value(),
             SqlOperators.compare("<=", time, SqlValue.ofLiteral(max)).value());
+    SqlValue entry = readEntry(node, time, max);
+    if (entry != null) {
+      time =
+          SqlOperators.subtract(
+              SqlOperators.findExtreme(List.of(time, SqlValue.ofLiteral(max)), false),
+              SqlOperators.findExtreme(List.of(entry, SqlValue.ofLiteral(BigDecimal.ZERO)), true));
+    }
     return new Measure.Incidence(bound(time, BigDecimal.ZERO, max), and(readEvent(node), observed));
   }
 
@@ -189,7 +281,7 @@ final class MeasureReader {
   private Bins readTimeBins(DocumentNode node) {
     Bins bins = Bins.read(node.getField("bins"), readTime(node));
     Expression hasEntered = bins.mapBin(bin -> bin >= 0 ? 1 : 0);
-    conditions.add(nullTime == null ? hasEntered : or(not(nullTime.hasTime()), hasEntered));
+    addTimeCondition(hasEntered);
     return bins;
   }
 
@@ -223,6 +315,17 @@ final class MeasureReader {
 
   private Measure readPoisson(DocumentNode node) {
     Measure.Incidence incidence = readIncidence(node);
+    if (SegmentReader.isRequired(node)) {
+      BigDecimal max = node.getField("max").readNumber();
+      SqlValue time = readTime(node);
+      time = time.withScale(Math.max(time.scale(), max.scale()));
+      List<Long> edges = List.of(0L, max.movePointRight(time.scale()).longValueExact());
+      return readSegments(
+          node,
+          Model.POISSON,
+          incidence.event(),
+          new SegmentReader.Times(time, readEntry(node, time, max), edges));
+    }
     BoundedValue days = incidence.days();
     var followUp =
         new FollowUp(
@@ -241,6 +344,13 @@ final class MeasureReader {
         MAX_BASELINE_INTERVALS);
     Expression observed = bins.closeOnRight().mapBin(bin -> bin < bins.getCount() ? 1 : 0);
     Expression event = and(readEvent(node), observed);
+    SqlValue entry = readEntry(node, bins.value(), bins.edges().getLast());
+    if (entry != null || SegmentReader.isRequired(node)) {
+      double daysPerStep = BigDecimal.ONE.movePointLeft(bins.value().scale()).doubleValue();
+      List<Long> edges = CoxIntervals.FOR_SEGMENTS.splitBins(bins.closeOnRight(), daysPerStep);
+      return readSegments(
+          node, Model.COX, event, new SegmentReader.Times(bins.value(), entry, edges));
+    }
     Measure model = readModel(node, Model.COX, event, Histograms.createFollowUp(bins, event, true));
     return model instanceof Measure.NewtonRegression newton
         ? newton.withFollowUp(Histograms.createFollowUp(bins, event, false))
@@ -298,14 +408,8 @@ final class MeasureReader {
           readExcesses(node));
     }
     Categorical term = Categorical.read(node, scope).removeExcludedLevels(getFacts());
-    if (term.labels().size() < 2) {
-      throw node.createError("a regression term needs at least two levels or bins");
-    }
     conditions.add(term.present());
-    return new RegressionTerm(
-        name,
-        new BoundedValue(term.level(), term.labels().size() - 1, 0, 0),
-        term.isBoolean() ? List.of() : term.labels().stream().map(JsonNode::asString).toList());
+    return term.toTerm(name, node);
   }
 
   private Expression getFacts() {
@@ -351,7 +455,7 @@ final class MeasureReader {
   }
 
   /** Where the value's own range is narrower than {@code min} to {@code max}, so is the noise. */
-  private static BoundedValue bound(SqlValue value, BigDecimal min, BigDecimal max) {
+  static BoundedValue bound(SqlValue value, BigDecimal min, BigDecimal max) {
     int scale = Math.max(value.scale(), Math.max(min.scale(), max.scale()));
     var bounds =
         new Interval(
@@ -367,6 +471,11 @@ final class MeasureReader {
 
   /** Accepts the fields that all measures have, and {@code names}. */
   private static DocumentNode checkMeasureFields(DocumentNode node, String... names) {
+    if (node.findField("weight").isPresent() && !List.of(names).contains("weight")) {
+      throw node.getField("weight")
+          .createError(
+              "weight applies to a rate, a mean, a survival curve, and a logistic, Poisson or Cox model; a measure's part of the budget is its budget_weight");
+    }
     return node.checkFields(
         ObjectArrays.concat(ObjectArrays.concat("type", names), "budget_weight"));
   }

@@ -3,34 +3,48 @@ package org.ruvale.query.compiler;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.Map;
-import java.util.Optional;
+import org.ruvale.query.expression.Expression;
 import org.ruvale.query.syntax.DocumentNode;
 import org.ruvale.query.syntax.Suggestions;
 import org.ruvale.query.syntax.Syntax;
 
 /** The names of person expressions: the query's variables. */
 final class PersonScope extends Scope {
-  private final Map<String, SqlValue> variables;
   private final Variables definitions;
+  private final Map<String, Expression> presences;
 
-  PersonScope(Map<String, SqlValue> variables, Variables definitions) {
-    this.variables = variables;
+  PersonScope(Variables definitions) {
+    this(definitions, Map.of());
+  }
+
+  private PersonScope(Variables definitions, Map<String, Expression> presences) {
     this.definitions = definitions;
+    this.presences = presences;
   }
 
   Variables getDefinitions() {
     return definitions;
   }
 
+  /** Returns this scope, in which each named variable is null just where its condition is false. */
+  PersonScope withPresence(Map<String, Expression> conditions) {
+    return new PersonScope(definitions, Map.copyOf(conditions));
+  }
+
   @Override
   SqlValue resolveName(String name) {
-    Optional<SqlValue> date = definitions.getCalendar().findDate(name);
-    if (date.isPresent()) {
-      return date.get();
-    }
-    SqlValue value = variables.get(name);
+    return resolveVariable(name, false);
+  }
+
+  @Override
+  SqlValue resolveNullTestedName(String name) {
+    return resolveVariable(name, true);
+  }
+
+  private SqlValue resolveVariable(String name, boolean isNullTested) {
+    SqlValue value = definitions.findUnitValue(name, isNullTested).orElse(null);
     checkArgument(
-        !name.startsWith(Syntax.INDEX_PREFIX),
+        value != null || !name.startsWith(Syntax.INDEX_PREFIX),
         "%s is a column; declare a variable as {aggregate: index, value: %s}",
         name,
         name.replace(Syntax.INDEX_PREFIX, ""));
@@ -39,14 +53,10 @@ final class PersonScope extends Scope {
           "unknown variable "
               + name
               + " (a column must first be declared under variables); "
-              + Suggestions.suggestName(name, variables.keySet()));
+              + Suggestions.suggestName(name, definitions.listNames()));
     }
-    return value;
-  }
-
-  @Override
-  SqlValue resolveNullTestedName(String name) {
-    return definitions.findIndexEndDate(name).orElseGet(() -> resolveName(name));
+    Expression presence = presences.get(name);
+    return presence == null ? value : value.withExpressions(value.value(), presence);
   }
 
   @Override

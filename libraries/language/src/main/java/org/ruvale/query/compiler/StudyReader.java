@@ -76,6 +76,10 @@ final class StudyReader {
     nodes.forEach((name, node) -> {
       var reader = new MeasureReader(scope, cohort, groupCount);
       Measure measure = Errors.locate(node, () -> reader.readMeasure(node));
+      if (measure instanceof Measure.RiskCurve && nodes.size() > 1) {
+        throw node.createError(
+            "a curve with competing_event, entry or weight must be the only measure, since its counts are not compared with others; give it its own query");
+      }
       var conditions = new ArrayList<>(reader.getConditions());
       Study.NullTime nullTime = reader.getNullTime();
       if (nodes.size() == 1 && attrition.isEmpty()) {

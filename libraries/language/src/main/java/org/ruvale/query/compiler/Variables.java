@@ -71,7 +71,7 @@ final class Variables {
       nodes.put(entry.getKey(), node);
     }
     nodes.keySet().forEach(this::resolveVariable);
-    return new PersonScope(values, this);
+    return new PersonScope(this);
   }
 
   Reductions getReductions() {
@@ -126,6 +126,7 @@ final class Variables {
   /** Returns a variable that is the index record's {@code end_date}, as null where it is empty. */
   Optional<SqlValue> findIndexEndDate(String name) {
     return Optional.ofNullable(nodes.get(name))
+        .filter(node -> node.findField("predict").isEmpty())
         .filter(node -> Ascii.equalsIgnoreCase(node.getField("aggregate").readString(), "index"))
         .flatMap(node ->
             Optional.of(node.getField("value").readExpression())
@@ -210,6 +211,9 @@ final class Variables {
   }
 
   private SqlValue readVariable(DocumentNode node) {
+    if (node.findField("predict").isPresent()) {
+      return Predictions.readPrediction(node, new PersonScope(this));
+    }
     String keyword =
         node.getField("aggregate")
             .readKeyword(

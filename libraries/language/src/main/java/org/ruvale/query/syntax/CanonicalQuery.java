@@ -143,6 +143,11 @@ public record CanonicalQuery(
             "where",
             "value",
             "event",
+            "competing_event",
+            "entry",
+            "weight",
+            "inverse_probability",
+            "treatment",
             "time" ->
             formatDefinition(node);
         case "variables", "episodes" ->
@@ -151,7 +156,7 @@ public record CanonicalQuery(
             formatMapping(
                 isVersion2 ? node.readOrderedFields() : sortCountMeasures(node.readOrderedFields()),
                 (_, x) -> formatDefinition(x));
-        case "group_by", "covariates", "attrition", "by" ->
+        case "group_by", "covariates", "attrition", "by", "strata" ->
             formatMapping(node.readOrderedFields(), (_, x) -> formatDefinition(x));
         case "anchor" ->
             node.readString().matches("(?i)(start|end)_date")
@@ -159,6 +164,8 @@ public record CanonicalQuery(
                 : formatDefinition(node);
         case "select", "aggregate", "every", "type" ->
             JSON.stringNode(Ascii.toLowerCase(node.readString()));
+        // A gateway replaces it with the released model that predict names.
+        case "model" -> JSON.nullNode();
         case "exclude_index" -> node.readFlag() ? JSON.booleanNode(true) : JSON.nullNode();
         case "epsilon",
             "budget_share",

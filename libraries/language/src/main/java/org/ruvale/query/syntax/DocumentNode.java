@@ -5,6 +5,7 @@ import static org.ruvale.query.plan.QueryLimits.MAX_DOCUMENT_LENGTH;
 import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -257,6 +258,26 @@ public final class DocumentNode {
     return object;
   }
 
+  /** Returns a mapping at the position of this node. */
+  public DocumentNode withFields(Map<String, DocumentNode> newFields) {
+    return new DocumentNode(
+        path, line, JsonToken.START_OBJECT, text, newFields, List.of(), expandedLength);
+  }
+
+  public DocumentNode withField(String name, DocumentNode field) {
+    var newFields = new LinkedHashMap<>(getFields());
+    newFields.put(name, field);
+    return withFields(newFields);
+  }
+
+  DocumentNode withItems(List<DocumentNode> newItems) {
+    return new DocumentNode(path, line, token, text, Map.of(), newItems, expandedLength);
+  }
+
+  DocumentNode withText(String newText) {
+    return new DocumentNode(path, line, token, newText, Map.of(), List.of(), expandedLength);
+  }
+
   public InvalidQueryException createError(String reason) {
     return new InvalidQueryException(formatPosition(), reason);
   }
@@ -277,7 +298,7 @@ public final class DocumentNode {
     return path.get().isEmpty() ? "query" : path.get() + " (line " + line + ")";
   }
 
-  private Map<String, DocumentNode> getFields() {
+  Map<String, DocumentNode> getFields() {
     if (!isMapping()) {
       throw createError("expected a mapping of names to values" + formatExample());
     }

@@ -5,7 +5,8 @@ public final class QueryLimits {
   public static final int MAX_DOCUMENT_LENGTH = 256 * 1024;
   public static final int MAX_EXPRESSION_TOKENS = 10_000;
   public static final int MAX_EXPRESSION_DEPTH = 64;
-  public static final int MAX_VARIABLES = 64;
+  public static final int MAX_VARIABLES = 256;
+  public static final int MAX_PREDICTIONS = 8;
   public static final int MAX_EPISODE_DEFINITIONS = 4;
   public static final int MAX_INDEX_LIMIT = 100;
   public static final int MAX_PERIODS = 256;

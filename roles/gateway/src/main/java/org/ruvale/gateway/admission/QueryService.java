@@ -24,6 +24,7 @@ import org.ruvale.query.InvalidQueryException;
 import org.ruvale.query.Pricing;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.query.QuerySettings;
+import org.ruvale.query.ReleasedModels;
 import org.ruvale.query.syntax.CanonicalQuery;
 import org.ruvale.scheduling.OverloadedException;
 import org.ruvale.wire.ControlAdmitQuery;
@@ -52,7 +53,7 @@ public record QueryService(
     QuerySettings settings = getQuerySettings();
     CompiledQuery compiled;
     try {
-      compiled = new QueryCompiler(settings).compile(submission.document(), submission.pricing());
+      compiled = compileQuery(submission, settings);
     } catch (InvalidQueryException e) {
       ControlQuery debited = findDebitedQuery(submission, settings).orElseThrow(() -> e);
       return awaitOutcome(ledger.readQuery(QueryId.fromQuery(debited)), waitEndNanos);
@@ -79,14 +80,26 @@ public record QueryService(
   public ObjectNode previewQuery(Submission submission) {
     QuerySettings settings = getQuerySettings();
     try {
-      CompiledQuery compiled =
-          new QueryCompiler(settings).compile(submission.document(), submission.pricing());
+      CompiledQuery compiled = compileQuery(submission, settings);
       return ResultDocuments.buildDryRun(
           compiled, ledger.previewQuery(submission.createAdmission(settings, compiled)));
     } catch (InvalidQueryException e) {
       return ResultDocuments.describePreview(
           findDebitedQuery(submission, settings).orElseThrow(() -> e));
     }
+  }
+
+  /** Compiles a submission with the released models of its project. */
+  public CompiledQuery compileQuery(Submission submission, QuerySettings settings) {
+    return new QueryCompiler(settings)
+        .compile(
+            submission.document(),
+            submission.pricing(),
+            getModels(submission.credential().getProject()));
+  }
+
+  public ReleasedModels.Source getModels(String project) {
+    return new ProjectModels(ledger, context.network(), project);
   }
 
   /** Waits for a query of {@code project}; another project's query does not exist for it. */

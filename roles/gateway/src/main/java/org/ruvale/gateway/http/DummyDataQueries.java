@@ -21,6 +21,7 @@ import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.Pricing;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.query.QuerySettings;
+import org.ruvale.query.ReleasedModels;
 import org.ruvale.scheduling.OverloadedException;
 import tools.jackson.databind.JsonNode;
 
@@ -46,7 +47,12 @@ final class DummyDataQueries {
   private record Run(
       String canonicalText, QueryCost cost, QuerySettings settings, long personCount) {}
 
-  void answerQuery(Context http, String text, QuerySettings network, Pricing pricing)
+  void answerQuery(
+      Context http,
+      String text,
+      QuerySettings network,
+      Pricing pricing,
+      ReleasedModels.Source models)
       throws IOException {
     Requests.checkParameters(http, List.of("dummy_data", "people", "timeout", "format"));
     ResultFormat format = ResultFormat.readFrom(http);
@@ -57,7 +63,7 @@ final class DummyDataQueries {
             DummyData.MAX_EPSILON,
             network.delta(),
             network.minCellSize());
-    CompiledQuery query = new QueryCompiler(settings).compile(text, pricing);
+    CompiledQuery query = new QueryCompiler(settings).compile(text, pricing, models);
     int columnCount = Math.max(1, query.plan().tabulation().listFitColumns().size());
     int maxCount = Math.min(MAX_PERSON_COUNT, MAX_FIT_VALUE_COUNT / columnCount);
     long personCount =

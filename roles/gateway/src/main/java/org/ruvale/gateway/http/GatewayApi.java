@@ -138,7 +138,12 @@ public final class GatewayApi {
     Pricing pricing = AdmittedPlans.getPricing(projects.authenticateCredential(credential));
     String text = Requests.readQueryText(http);
     if (Requests.readFlag(http, "dummy_data")) {
-      dummyDataQueries.answerQuery(http, text, queries.getQuerySettings(), pricing);
+      dummyDataQueries.answerQuery(
+          http,
+          text,
+          queries.getQuerySettings(),
+          pricing,
+          queries.getModels(credential.getProject()));
       return;
     }
     Requests.checkParameters(
@@ -157,11 +162,12 @@ public final class GatewayApi {
     if (Requests.readFlag(http, "dry_run")) {
       ObjectNode report = queries.previewQuery(submission);
       if (assumed != null) {
-        var compiler = new QueryCompiler(queries.getQuerySettings());
+
         report.set(
             "predictions",
             predictions.predictReleases(
-                compiler.compile(text, pricing), DryRunPredictions.parseAssumptions(assumed)));
+                queries.compileQuery(submission, queries.getQuerySettings()),
+                DryRunPredictions.parseAssumptions(assumed)));
       }
       sendJson(http, Documents.toBytes(report));
     } else if (assumed != null) {

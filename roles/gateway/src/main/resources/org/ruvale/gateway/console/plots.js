@@ -3,7 +3,7 @@
 import { drawIntervalChart } from "./interval-chart.js";
 import { createGroupLabeler, formatUnit, getCountUnit, listGroupColumns } from "./labels.js";
 import { drawSeriesCharts } from "./series-chart.js";
-import { drawSurvivalCharts } from "./survival-chart.js";
+import { CUMULATIVE_INCIDENCE, drawSurvivalCharts, SURVIVAL } from "./survival-chart.js";
 
 const RATIO_AXES = {
   logistic_regression: { field: "odds_ratio", title: "Odds ratio (log scale)" },
@@ -17,7 +17,11 @@ export function drawPlots(container, { columns, rows }, measure, query, dictiona
   const getUnit = (expression) => formatUnit(expression, query, dictionary);
   if (measure.type === "survival") {
     const rowsByGroup = Map.groupBy(rows, (row) => labelGroup(row) || "All");
-    drawSurvivalCharts(container, rowsByGroup, `Time${getUnit(measure.time)}`);
+    const timeTitle = `Time${getUnit(measure.time)}`;
+    drawSurvivalCharts(container, rowsByGroup, timeTitle, SURVIVAL);
+    if (measure.competing_event !== undefined) {
+      drawSurvivalCharts(container, rowsByGroup, timeTitle, CUMULATIVE_INCIDENCE);
+    }
     return;
   }
   const axis = describeAxis(measure, getCountUnit(query), getUnit);
@@ -74,7 +78,7 @@ function describeAxis(measure, countUnit, getUnit) {
     case "rate":
       return {
         field: "rate",
-        title: `${measure.standardize ? "Standardized rate" : "Rate"} of ${measure.event} (%)`,
+        title: `${measure.standardize ? "Standardized rate" : measure.weight ? "Weighted rate" : "Rate"} of ${measure.event} (%)`,
         factor: 100,
         tableUnit: "proportions",
         includesZero: true,
@@ -88,7 +92,10 @@ function describeAxis(measure, countUnit, getUnit) {
         includesZero: true,
       };
     case "mean":
-      return { field: "mean", title: `Mean of ${measure.value}${getUnit(measure.value)}` };
+      return {
+        field: "mean",
+        title: `${measure.weight ? "Weighted mean" : "Mean"} of ${measure.value}${getUnit(measure.value)}`,
+      };
     case "quantiles":
       return {
         field: "quantile",

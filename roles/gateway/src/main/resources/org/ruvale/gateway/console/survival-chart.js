@@ -10,8 +10,17 @@ const MAX_LEGEND_LENGTH = 32;
 const MARK_ROW_PIXELS = 13;
 const MARK_ROW_SHARE = 0.045;
 
+/** The estimates that a curve can show: their columns, and their value in percent at the first edge. */
+export const SURVIVAL = { title: "Survival", field: "survival", boundPrefix: "", start: 100 };
+export const CUMULATIVE_INCIDENCE = {
+  title: "Cumulative incidence",
+  field: "cumulative_incidence",
+  boundPrefix: "cumulative_incidence_",
+  start: 0,
+};
+
 /** Draws the rows of each group as a curve, with one chart for each palette of groups. */
-export function drawSurvivalCharts(container, rowsByGroup, timeTitle) {
+export function drawSurvivalCharts(container, rowsByGroup, timeTitle, estimate) {
   const groups = [...rowsByGroup].map(([label, rows]) => ({ label, rows }));
   const curves = groups.filter(({ rows }) => rows[0].to !== undefined);
   const suppressedLabels = groups
@@ -19,7 +28,7 @@ export function drawSurvivalCharts(container, rowsByGroup, timeTitle) {
     .map(({ label }) => label);
   const shownCurves = curves.slice(0, MAX_CHART_COUNT * COLORS.length);
   const caption = [
-    "Survival at the end of each interval, with 95% confidence bands.",
+    `${estimate.title} at the end of each interval, with 95% confidence bands.`,
     curves.length > shownCurves.length
       ? `The first ${shownCurves.length} of ${curves.length} curves.`
       : "",
@@ -34,13 +43,13 @@ export function drawSurvivalCharts(container, rowsByGroup, timeTitle) {
     }));
     const names = isNumbered ? ` Curves ${namedCurves.map(({ label }) => label).join("; ")}.` : "";
     drawChart(container, "line", caption + names, (width) =>
-      configureChart(namedCurves, timeTitle, width),
+      configureChart(namedCurves, timeTitle, estimate, width),
     );
   }
 }
 
-function configureChart(curves, timeTitle, width) {
-  const datasets = curves.flatMap((curve, index) => createDatasets(curve, index, width));
+function configureChart(curves, timeTitle, estimate, width) {
+  const datasets = curves.flatMap((curve, index) => createDatasets(curve, index, estimate, width));
   const hasMarks = datasets.some(({ yAxisID, data }) => yAxisID === "marks" && data.length > 0);
   const markHeight = hasMarks ? MARK_ROW_PIXELS * (curves.length + 1) : 0;
   if (hasMarks) {
@@ -53,7 +62,7 @@ function configureChart(curves, timeTitle, width) {
     });
   }
   const timeAxis = createValueAxis(timeTitle, width);
-  const survivalAxis = createValueAxis("Survival (%)", width);
+  const survivalAxis = createValueAxis(`${estimate.title} (%)`, width);
   timeAxis.ticks.display = survivalAxis.ticks.display = curves.length > 0;
   return {
     height: 380 + markHeight,
@@ -63,7 +72,7 @@ function configureChart(curves, timeTitle, width) {
       interaction: { mode: "nearest", intersect: false },
       scales: {
         x: { ...timeAxis, bounds: "data" },
-        y: { ...survivalAxis, max: 100 },
+        y: { ...survivalAxis, ...(estimate === SURVIVAL ? { max: 100 } : { min: 0 }) },
         marks: { axis: "y", type: "linear", display: false, min: 0, max: 1 },
       },
       plugins: {
@@ -85,15 +94,15 @@ function configureChart(curves, timeTitle, width) {
 }
 
 /** Survival is estimated only at the intervals' ends, so straight lines join those points. */
-function createDatasets({ label, rows }, index, width) {
+function createDatasets({ label, rows }, index, estimate, width) {
   const color = COLORS[index];
   const listPoints = (field) => [
-    { x: rows[0].from, y: 100 },
+    { x: rows[0].from, y: estimate.start },
     ...rows.map((row) => ({ x: row.to, y: Number.isFinite(row[field]) ? 100 * row[field] : null })),
   ];
   // A band needs two adjacent points, so a bound between null ones gets a mark of its own.
   const createBound = (name, field) => {
-    const data = listPoints(field);
+    const data = listPoints(estimate.boundPrefix + field);
     const hasValue = (pointIndex) => Number.isFinite(data[pointIndex]?.y);
     return {
       label: `${label}, ${name} bound`,
@@ -108,13 +117,14 @@ function createDatasets({ label, rows }, index, width) {
       clip: false,
     };
   };
-  const incompleteRows = rows.filter(
-    (row) => ![row.events, row.censored, row.survival].every(Number.isFinite),
-  );
+  // A weighted curve has no counts to suppress.
+  const listValues = (row) =>
+    row.suppressed_counts === undefined ? [row.survival] : [row.events, row.censored, row.survival];
+  const incompleteRows = rows.filter((row) => !listValues(row).every(Number.isFinite));
   return [
     {
       label: wrapText(label, 0.8 * width, 1)[0],
-      data: listPoints("survival"),
+      data: listPoints(estimate.field),
       yAxisID: "y",
       isInLegend: true,
       borderColor: color,

@@ -12,7 +12,8 @@ import org.hipparchus.linear.RealVector;
 
 /** Cox's partial likelihood on exact times, with Efron's method for ties, as in R's coxph. */
 final class CoxLikelihood {
-  private record Exit(RealVector design, long unitCount, boolean hasEvent) {}
+  /** An entry is an exit of a negative number of units. */
+  private record Exit(RealVector design, long unitCount, double weight, boolean hasEvent) {}
 
   /** The sums of 1, x and x x' over some units, weighted by their relative risk. */
   private record Moments(double total, RealVector first, RealMatrix second) {
@@ -35,10 +36,17 @@ final class CoxLikelihood {
   private final NavigableMap<Double, List<Exit>> exitsByTime =
       new TreeMap<>(Comparator.<Double>reverseOrder());
 
-  void addExit(double time, RealVector design, long unitCount, boolean hasEvent) {
-    exitsByTime
-        .computeIfAbsent(time, _ -> new ArrayList<>())
-        .add(new Exit(design, unitCount, hasEvent));
+  void addObservation(Likelihoods.Observation units) {
+    addExit(
+        units.time(),
+        new Exit(units.design(), units.unitCount(), units.weight(), units.hasEvent()));
+    if (Double.isFinite(units.entry())) {
+      addExit(units.entry(), new Exit(units.design(), -units.unitCount(), units.weight(), false));
+    }
+  }
+
+  private void addExit(double time, Exit exit) {
+    exitsByTime.computeIfAbsent(time, _ -> new ArrayList<>()).add(exit);
   }
 
   Fits.Derivatives computeDerivatives(RealVector coefficients) {
@@ -49,23 +57,27 @@ final class CoxLikelihood {
     for (List<Exit> exits : exitsByTime.values()) {
       Moments events = Moments.createEmpty(size);
       long eventCount = 0;
+      double eventWeight = 0;
       for (Exit exit : exits) {
-        double weight = exit.unitCount * Math.exp(exit.design.dotProduct(coefficients));
+        double weight =
+            exit.weight * exit.unitCount * Math.exp(exit.design.dotProduct(coefficients));
         atRisk = atRisk.addUnits(exit.design, weight);
         if (exit.hasEvent) {
           events = events.addUnits(exit.design, weight);
           eventCount += exit.unitCount;
-          score.combineToSelf(1, (double) exit.unitCount, exit.design);
+          eventWeight += exit.weight * exit.unitCount;
+          score.combineToSelf(1, exit.weight * exit.unitCount, exit.design);
         }
       }
       for (long tie = 0; tie < eventCount; tie++) {
         Moments remaining = atRisk.addMoments(events, (double) -tie / eventCount);
         RealVector mean = remaining.first.mapDivide(remaining.total);
-        score = score.subtract(mean);
+        double share = eventWeight / eventCount;
+        score = score.combine(1, -share, mean);
         information =
             information
-                .add(remaining.second.scalarMultiply(1 / remaining.total))
-                .subtract(mean.outerProduct(mean));
+                .add(remaining.second.scalarMultiply(share / remaining.total))
+                .subtract(mean.outerProduct(mean.mapMultiply(share)));
       }
     }
     return new Fits.Derivatives(score, information);

@@ -66,6 +66,7 @@ final class ExpressionTranslator {
   private final Set<String> endDateVariables = new TreeSet<>();
   private final Set<String> visibleVariables;
   private final boolean hasIndexDate;
+  private final JsonNode variables;
   private final Set<String> indexColumns = new TreeSet<>();
 
   ExpressionTranslator(
@@ -75,6 +76,7 @@ final class ExpressionTranslator {
       Set<String> columnNames) {
     visibleVariables =
         Sets.difference(Set.copyOf(query.path("variables").propertyNames()), columnNames);
+    variables = query.path("variables");
     hasIndexDate = query.path("index").has("date");
     codeLists = new HashMap<>(networkCodeLists);
     query
@@ -246,6 +248,22 @@ final class ExpressionTranslator {
 
   private static String getWord(List<String> tokens, int index) {
     return index < 0 || index >= tokens.size() ? "" : tokens.get(index).toLowerCase(Locale.ROOT);
+  }
+
+  /**
+   * Returns whether an expression has the form {@code COLUMN_date [+ ...]}, also through variables.
+   */
+  boolean isDate(String expression) {
+    return isDate(expression, Set.copyOf(variables.propertyNames()));
+  }
+
+  private boolean isDate(String expression, Set<String> variableNames) {
+    List<String> tokens = listTokens(expression);
+    String first = tokens.getFirst();
+    return !tokens.contains("-")
+        && (variableNames.contains(first)
+            ? isDate(variables.path(first).path("value").asString("0"), visibleVariables)
+            : first.matches("(?is).*(_|\\W)date"));
   }
 
   /** Returns whether the variable is the index record's end_date, which has a sent value too. */

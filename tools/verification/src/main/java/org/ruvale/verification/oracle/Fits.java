@@ -1,8 +1,7 @@
 package org.ruvale.verification.oracle;
 
-import java.util.stream.IntStream;
-
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.hipparchus.linear.DiagonalMatrix;
 import org.hipparchus.linear.RealMatrix;
 import org.hipparchus.linear.RealVector;
@@ -52,17 +51,20 @@ final class Fits {
   }
 
   /**
- * Whether {@code cell} withholds a coefficient that at most 9 persons may separate from the other
- * terms. {@code unitInformation} is the most that one unit adds to the information.
- */
-static boolean withholdsNearlyCollinearTerm(CellCheck cell, RealMatrix inverse, double unitInformation) {
-  double minUnitCount = CellCheck.MIN_CELL_SIZE * cell.noise().unitLimit();
-  return cell.node().path("covariance").isNull()
-      && IntStream.range(0, inverse.getRowDimension())
-          .anyMatch(index -> !cell.node().path("coefficients").path(index).isNumber() && inverse.getEntry(index, index) * unitInformation * minUnitCount >= 1);
-}
+   * Whether {@code cell} withholds a coefficient that at most 9 persons may separate from the other
+   * terms. {@code unitInformation} is the most that one unit adds to the information.
+   */
+  static boolean withholdsNearlyCollinearTerm(
+      CellCheck cell, RealMatrix inverse, double unitInformation) {
+    double minUnitCount = CellCheck.MIN_CELL_SIZE * cell.noise().unitLimit();
+    return cell.node().path("covariance").isNull()
+        && IntStream.range(0, inverse.getRowDimension())
+            .anyMatch(index ->
+                !cell.node().path("coefficients").path(index).isNumber()
+                    && inverse.getEntry(index, index) * unitInformation * minUnitCount >= 1);
+  }
 
-/** Without a covariance, a standard error is rounded up to two digits. */
+  /** Without a covariance, a standard error is rounded up to two digits. */
   static double getMaxErrorRounding(CellCheck cell) {
     return cell.node().path("covariance").isNull() ? 1.1 : 1;
   }

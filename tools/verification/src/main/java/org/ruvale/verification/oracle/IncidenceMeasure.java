@@ -6,30 +6,30 @@ import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /** {@code {type: incidence}}: only the events from 0 to {@code maxDays} count. */
-record IncidenceMeasure(String time, String event, BigDecimal maxDays) implements Measure {
+record IncidenceMeasure(RiskPeriod period, String event, BigDecimal maxDays) implements Measure {
   private static final double EPSILON_DIVISOR = 4;
   private static final double DAYS_PER_YEAR = 365.25;
 
   IncidenceMeasure(JsonNode definition, ExpressionTranslator expressions) {
     this(
-        expressions.translatePersonExpression(definition.path("time")),
+        RiskPeriod.create(definition, expressions),
         Measure.translateEvent(definition, expressions),
         Documents.readNumber(definition.path("max")));
   }
 
   @Override
   public List<String> listKeys() {
-    return List.of(event + " AND " + time + " BETWEEN 0 AND " + maxDays.toPlainString());
+    return List.of(event + " AND " + period.time() + " BETWEEN 0 AND " + maxDays.toPlainString());
   }
 
   @Override
   public List<String> listSums() {
-    return List.of(ExpressionTranslator.formatClamp(time, BigDecimal.ZERO, maxDays));
+    return List.of(period.formatDuration(maxDays));
   }
 
   @Override
   public List<String> listRequiredValues() {
-    return List.of(time);
+    return List.of(period.requiredValue());
   }
 
   @Override

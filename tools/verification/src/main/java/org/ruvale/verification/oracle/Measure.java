@@ -3,12 +3,24 @@ package org.ruvale.verification.oracle;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** What a measure needs from the SQL statement, and how its released cells are checked. */
 interface Measure {
   static Measure createMeasure(JsonNode definition, ExpressionTranslator expressions) {
     String type = definition.path("type").asString();
+    if (type.equals("survival")
+        && Stream.of("competing_event", "entry", "weight").anyMatch(definition::has)) {
+      return RiskCurveMeasure.create(definition, expressions);
+    }
+    if (type.matches("rate|mean") && definition.has("weight")) {
+      return WeightedMeanMeasure.create(definition, expressions);
+    }
+    if (Stream.of("weight", "strata", "split_at").anyMatch(definition::has)
+        || (type.equals("cox_regression") && definition.has("entry"))) {
+      return SegmentRegressionMeasure.create(definition, expressions);
+    }
     return switch (type) {
       case "count" -> new CountMeasure(List.of());
       case "rate" ->

@@ -168,7 +168,7 @@ public final class Oracle implements AutoCloseable {
       long epoch,
       List<String> contributingSites,
       Function<QueryTranslator, List<Stratum>> getStrata) {
-    JsonNode query = Documents.parseQuery(queryText);
+    JsonNode query = Repeats.expandQuery(Documents.parseQuery(queryText));
     Map<String, JsonNode> measures = new LinkedHashMap<>();
     query.path("measures").forEachEntry((name, x) -> measures.put("/measures/" + name, x));
     query.optional("measure").ifPresent(measure -> measures.put("/cells", measure));

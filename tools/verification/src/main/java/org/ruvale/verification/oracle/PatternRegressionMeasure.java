@@ -3,14 +3,12 @@ package org.ruvale.verification.oracle;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.hipparchus.linear.ArrayRealVector;
-import org.hipparchus.linear.LUDecomposition;
-import org.hipparchus.linear.MatrixUtils;
 import org.hipparchus.linear.RealMatrix;
 import org.hipparchus.linear.RealVector;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.verification.oracle.Likelihoods.Observation;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -18,12 +16,17 @@ import tools.jackson.databind.JsonNode;
  * keys are the event, the factors, the numbers, and a Cox model's time.
  *
  * @param terms the event, then the covariates
+ * @param period null without an {@code entry}
  * @param bins their outer edges bound the follow-up; null for a logistic model
  */
 record PatternRegressionMeasure(
-    List<Term> terms, String time, @Nullable Bins bins, boolean isCox, String ratioField)
+    List<Term> terms,
+    String time,
+    @Nullable RiskPeriod period,
+    @Nullable Bins bins,
+    boolean isCox,
+    String ratioField)
     implements Measure {
-  private static final int ITERATION_COUNT = 40;
   private static final double DAYS_PER_YEAR = 365.25;
 
   private static final double MAX_POISSON_DISPERSION = 10;
@@ -49,12 +52,6 @@ record PatternRegressionMeasure(
   /** Below this multiple of the minimum cell size, a standard error may be up to doubled. */
   private static final double MARGINAL_SUPPORT_RATIO = 4.5;
 
-  /** Keeps the fit finite where a level has no events or no units. */
-  private static final double RIDGE = 1e-7;
-
-  private record Observation(
-      RealVector design, long unitCount, boolean hasEvent, double exposure, double time) {}
-
   static PatternRegressionMeasure create(JsonNode definition, ExpressionTranslator expressions) {
     String time = expressions.translatePersonExpression(definition.path("time"));
     boolean isCox = definition.has("bins");
@@ -79,6 +76,7 @@ record PatternRegressionMeasure(
     return new PatternRegressionMeasure(
         terms,
         time,
+        definition.has("entry") ? RiskPeriod.create(definition, expressions) : null,
         bins,
         isCox,
         bins == null ? "odds_ratios" : isCox ? "hazard_ratios" : "rate_ratios");
@@ -101,6 +99,9 @@ record PatternRegressionMeasure(
 
   @Override
   public List<String> listSums() {
+    if (period != null && bins != null) {
+      return List.of(period.formatDuration(bins.edges().getLast()));
+    }
     return bins == null
         ? List.of()
         : List.of(
@@ -110,7 +111,10 @@ record PatternRegressionMeasure(
 
   @Override
   public List<String> listRequiredValues() {
-    String entry = bins == null ? "true" : isCox ? bins.formatEntry(time) : time;
+    String entry =
+        period != null
+            ? period.requiredValue()
+            : bins == null ? "true" : isCox ? bins.formatEntry(time) : time;
     return Stream.concat(terms.stream().map(Term::sql), Stream.of(entry)).toList();
   }
 
@@ -127,28 +131,8 @@ record PatternRegressionMeasure(
     List<Observation> observations = listObservations(columns, strata);
     int first = isCox ? 1 : 0;
     int size = columns.size() - first;
-    Function<RealVector, Fits.Derivatives> likelihood = createLikelihood(observations);
-    RealVector coefficients = new ArrayRealVector(size);
-    RealMatrix information = MatrixUtils.createRealMatrix(size, size);
-    for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
-      Fits.Derivatives derivatives = likelihood.apply(coefficients);
-      RealVector score = derivatives.score().combine(1, -RIDGE, coefficients);
-      information =
-          MatrixUtils.createRealIdentityMatrix(size)
-              .scalarMultiply(RIDGE)
-              .add(derivatives.information());
-      RealVector step = new LUDecomposition(information, 0).getSolver().solve(score);
-      double change =
-          observations.stream()
-              .mapToDouble(x -> Math.abs(x.design.dotProduct(step)))
-              .max()
-              .orElseThrow();
-      coefficients = coefficients.add(step.mapDivide(Math.max(1, change / 2)));
-      if (change < 1e-10) {
-        break;
-      }
-    }
-    RealVector expected = coefficients;
+    Likelihoods.Maximum fit = Likelihoods.findMaximum(observations, size, isCox, bins == null);
+    RealVector expected = fit.coefficients();
     Fits.checkCoverage(cell, expected);
     for (int index = 0; index < released.size(); index++) {
       if (released.get(index).isNumber()) {
@@ -165,7 +149,8 @@ record PatternRegressionMeasure(
           levelSupport < MARGINAL_SUPPORT_RATIO * CellCheck.MIN_CELL_SIZE * cell.noise().unitLimit()
               ? 2
               : 1;
-      Fits.invertIfWellConditioned(information).filter(x -> !Fits.withholdsNearlyCollinearTerm(cell, x, bins == null ? 0.25 : 1))
+      Fits.invertIfWellConditioned(fit.information())
+          .filter(x -> !Fits.withholdsNearlyCollinearTerm(cell, x, bins == null ? 0.25 : 1))
           .ifPresent(inverse -> checkExactFit(cell, columns, expected, inverse, maxWidening));
     }
   }
@@ -191,34 +176,15 @@ record PatternRegressionMeasure(
       double coefficient = expected.getEntry(index);
       CellCheck releasedError = cell.getField("standard_errors").getElement(index);
       releasedError.expectRange(
-          0.9 * error, maxWidening * Fits.getMaxErrorRounding(cell) * Math.hypot(2 * error, MAX_BINNING_BIAS * coefficient));
+          0.9 * error,
+          maxWidening
+              * Fits.getMaxErrorRounding(cell)
+              * Math.hypot(2 * error, MAX_BINNING_BIAS * coefficient));
       cell.getField("coefficients")
           .getElement(index)
           .expectEstimate(
               coefficient, MAX_GROUPING_ERROR * error + MAX_GROUPING_BIAS * Math.abs(coefficient));
     }
-  }
-
-  private Function<RealVector, Fits.Derivatives> createLikelihood(List<Observation> observations) {
-    if (isCox) {
-      var likelihood = new CoxLikelihood();
-      observations.forEach(x -> likelihood.addExit(x.time, x.design, x.unitCount, x.hasEvent));
-      return likelihood::computeDerivatives;
-    }
-    return coefficients -> {
-      int size = coefficients.getDimension();
-      RealVector score = new ArrayRealVector(size);
-      RealMatrix information = MatrixUtils.createRealMatrix(size, size);
-      for (Observation next : observations) {
-        double rate = Math.exp(next.design.dotProduct(coefficients));
-        double mean = bins == null ? rate / (1 + rate) : rate;
-        double weight = next.exposure * (bins == null ? mean * (1 - mean) : mean);
-        score.combineToSelf(
-            1, (next.hasEvent ? next.unitCount : 0) - next.exposure * mean, next.design);
-        information = information.add(next.design.outerProduct(next.design.mapMultiply(weight)));
-      }
-      return new Fits.Derivatives(score, information);
-    };
   }
 
   /** A model with a number or many patterns is fitted in fixed point, on rounded numbers. */
@@ -267,7 +233,10 @@ record PatternRegressionMeasure(
               stratum.unitCount(),
               stratum.isTrue(0),
               bins == null ? (double) stratum.unitCount() : stratum.sums()[0] / DAYS_PER_YEAR,
-              stratum.readNumber(terms.size())));
+              stratum.readNumber(terms.size()),
+              Double.NEGATIVE_INFINITY,
+              "",
+              1));
     }
     return observations;
   }

@@ -118,8 +118,7 @@ record SurvivalMeasure(String time, String event, Bins bins) implements Measure 
     return curve;
   }
 
-  private static void checkCount(
-      CellCheck count, Strata strata, int termCount, boolean isRequired) {
+  static void checkCount(CellCheck count, Strata strata, int termCount, boolean isRequired) {
     if (isRequired || !count.node().isNull()) {
       count.expectCount(strata.countUnits(), termCount);
       if (strata.countPersons() < CellCheck.MIN_CELL_SIZE) {

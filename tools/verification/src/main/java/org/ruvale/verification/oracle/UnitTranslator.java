@@ -56,14 +56,19 @@ final class UnitTranslator {
     if (!depthsByName.containsKey(name)) {
       JsonNode variable = query.path("variables").path(name);
       depthsByName.put(
-          name,
-          Stream.of("/where", "/value", "/window/anchor")
-              .flatMap(pointer -> expressions.listNamedVariables(variable.at(pointer)).stream())
-              .mapToInt(named -> getDepth(named) + 1)
-              .max()
-              .orElse(0));
+          name, listDependencies(variable).mapToInt(named -> getDepth(named) + 1).max().orElse(0));
     }
     return depthsByName.getOrDefault(name, 0);
+  }
+
+  private Stream<String> listDependencies(JsonNode variable) {
+    if (variable.has("predict")) {
+      String sql = Scores.translatePrediction(variable.path("model"), expressions);
+      return query.path("variables").propertyNames().stream()
+          .filter(name -> sql.matches("(?s).*\\bv_(sent_)?" + name + "\\b.*"));
+    }
+    return Stream.of("/where", "/value", "/window/anchor")
+        .flatMap(pointer -> expressions.listNamedVariables(variable.at(pointer)).stream());
   }
 
   /** Returns the units of {@code depth} with a column for each variable of that depth. */
@@ -73,6 +78,13 @@ final class UnitTranslator {
     for (Map.Entry<String, JsonNode> entry : query.path("variables").properties()) {
       String name = entry.getKey();
       if (getDepth(name) != depth || isColumnOfUnits(name)) {
+        continue;
+      }
+      if (entry.getValue().has("predict")) {
+        values.add(
+            Scores.translatePrediction(entry.getValue().path("model"), expressions)
+                + " AS v_"
+                + name);
         continue;
       }
       String alias = "a" + values.size();

@@ -1,0 +1,3 @@
+group_by: {stage: stage, elderly: elderly}
+measure: {type: count}
+budget_share: 0.01

@@ -1,0 +1,7 @@
+group_by: {stage: stage}
+measure:
+  type: survival
+  time: COALESCE(death_date, '2025-12-31') - diagnosis_date
+  event: death_date IS NOT NULL
+  bins: [0, 365, 730]
+budget_share: 0.07

@@ -1,0 +1,31 @@
+# Weights, competing risks and covariates that change
+
+## Problem
+
+None of four protocols of published kinds could be completed. The new-user comparison lacked scores, weights, strata and negative controls; the cancer study lacked cumulative incidence,
+delayed entry and a treatment that starts during follow-up. The design is in [weighted and segmented measures](../../docs/design/weighted-measures.md).
+
+## Decisions
+
+| subject | options | choice |
+|---|---|---|
+| weighted sums | (a) A second, weighted vector beside the counts, which halves each one's epsilon. (b) Counts by class of weight: with 32 classes up to 10, the noise of a sum is 27 times a count's. (c) Three Bernstein sums of the weight, as for a mean: 11 times. | (c). The three add up to a count of persons, so the thresholds need no budget of their own. The figures are calculated. |
+| strata, entry and splits in a Cox model | (a) Inside the Newton passes, whose norm bounds assume one row and one exit for each unit. (b) The table of exits, with a second table for entries and two more for each split: the sensitivity grows with the splits, and a level's events are spread over all intervals and strata. (c) The model's sufficient statistics: events by pattern, events by interval, and time. | (c). Its sensitivity does not depend on the splits, and a level's threshold sums one cell for each stratum. It has no numeric covariates, which (a) would give; that was not built. |
+| the order of secret splits | Sort them in the circuit, or take each subset as a segment. | Subsets. Most of their patterns fold to constants, and disjointness needs no argument about a sort. The limit is 3 splits. |
+| the baseline's bias | The table of patterns has several tuned allowances, which assume no entries. | One rule without a constant: refit on intervals twice as wide. It is conservative where the bias is quadratic: 3.5 times the error's width for a split at 1M persons, and 1.0 without splits. |
+| `for_each` | A dimension of the plan, or a rewrite of the document. | A rewrite. The canonical text has the copies, so workers, tables and plots need nothing. The limit of variables rose from 64 to 256 for 76 controls. |
+| `predict` | Workers could fetch the model from the ledger. | The gateway copies it into the canonical text, so the plan's digest covers the coefficients and workers need no access. |
+
+## Wrong guesses
+
+- Curves first had the 15 subintervals of a plain life table. The bounds for the unknown order made the intervals 2.2 times the error's width at 50,000 persons, and 3.4 with entries.
+  Three and five times as many gave 1.45 for both. They raise the pooled thresholds: a weighted curve of 2,000 persons is now released in 55% of runs, not 99%.
+- An entry at the first edge counted as an earlier one, since the two differ only in the events of that day. The oracle's records have many such events, and the survival was 0.578 for 0.538.
+  The first day is now a subinterval, and those entries have their own cell.
+- The test for nearly equal weights passed with 9 persons of another weight. The squares are rounded up, which added 1.1 persons to 3,000 units, and would add 37 to 100,000. The test now subtracts that.
+- Rounding the estimate does not hide a few heavy persons: 5 of weight 10 among 1,000 lower the effective sample size to 730, which an interval's width shows. Hence the floor of the variance.
+
+## Left out
+
+The sandwich uses the squared weights of the events. The exact one needs each unit's squared cumulative hazard, which is a second round. In the test's design, the weighted Cox intervals had 0.88 to 1.30 times the error's width.
+
