@@ -1,5 +1,7 @@
 package org.ruvale.node;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
@@ -30,6 +32,6 @@ public final class CommitteeTerms {
   }
 
   public AggregatorCommittee getLatest() {
-    return latest.get();
+    return requireNonNull(latest.get());
   }
 }
