@@ -150,6 +150,8 @@ class SiteDataTest {
   void optOutOutlastsResendsAndARestoreOfBothReplicasFromAnEarlierBackup() throws Exception {
     String table = HEADER + formatRows("opt", 0, 30, "");
     String query = "has_code(procedures, 'opt')";
+    Path backup = cluster.directory.resolve("opt-out-backup");
+    PathUtils.copyDirectory(getSegmentDirectory(listReplicas(SITE).getFirst()), backup);
     ingestText(SITE, table);
     Path list = writeFile("\ufeffPatient ID\r\n\"opt-p0\"\r\nopt-p1\r\nopt-p30\r\n");
     JsonNode receipt = runSuccessfully("site opt-out --json --site north " + list);
@@ -159,13 +161,12 @@ class SiteDataTest {
     assertThat(ingestText(SITE, table).path("opted_out").asLong()).isEqualTo(2);
     assertThat(countPersons(query)).isEqualTo(28);
 
-    // Only control knows this opt-out, whose patient has no record yet.
-    cluster.local.stop(listReplicas(SITE));
-    Path backup = cluster.directory.resolve("opt-out-backup");
-    PathUtils.copyDirectory(getSegmentDirectory(listReplicas(SITE).getFirst()), backup);
-    cluster.local.start();
+    // Only control knows the opt-outs. The staff send the lost file again; the site remakes the
+    // rest.
     site.optOutPatients("opt-p31".getBytes(UTF_8), IngestOptions.DEFAULT);
     restoreReplicas(backup);
+    ingestText(SITE, table);
+    cluster.local.start();
     JsonNode laterVisits = ingestText(SITE, HEADER + formatRows("opt", 29, 33, ""));
     assertThat(laterVisits.path("opted_out").asLong()).isEqualTo(2);
     assertThat(countPersons(query)).isEqualTo(29);
@@ -215,6 +216,12 @@ class SiteDataTest {
       PathUtils.copyDirectory(
           backup, getSegmentDirectory(replica), StandardCopyOption.REPLACE_EXISTING);
     }
+    cluster.local.start();
+    TestCluster.waitUntil(
+        "the rows are erased again", TIMEOUT, () -> !readSegments().contains("gone"));
+
+    // The backup lacks the batch of the withdrawals, whose rows are all erased.
+    restoreReplicas(backup);
     cluster.local.start();
     TestCluster.waitUntil(
         "the rows are erased again", TIMEOUT, () -> !readSegments().contains("gone"));
@@ -328,7 +335,9 @@ class SiteDataTest {
           replica.getDirectory().getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
     }
     PathUtils.copyDirectory(backup, getSegmentDirectory(listReplicas(SITE).getFirst()));
-    cluster.local.start();
+    for (NodeProcess replica : listReplicas(SITE)) {
+      replica.start();
+    }
   }
 
   /** Returns the decompressed ids and names in every segment file of both replicas. */

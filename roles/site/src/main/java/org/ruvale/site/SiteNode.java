@@ -210,6 +210,7 @@ public final class SiteNode implements RoleServer {
         "withdraw-opt-outs",
         OPT_OUT_CHECK_INTERVAL,
         runWhenReady(optOutRequests::withdrawRemainingRecords));
+    tasks.startTask("recreate-opt-out", INDEX_CHECK_INTERVAL, optOutRequests::recreateMissingBatch);
     tasks.startTask("erase-rows", INDEX_CHECK_INTERVAL, runWhenReady(eraser::advanceErasures));
     tasks.startTask(
         "warm-up",

@@ -184,6 +184,7 @@ final class BatchCommitter {
                 changes, completed.batch(), comparedRowCount, head.getRowCount())) {
           return Optional.empty();
         }
+        entry.setOptOutChangeCount(completed.optOuts().getChangeCount());
         entry.setReplacingRowCount(
             head.getReplacingRowCount() + changes.getRowCount() - changes.countChanges().added());
         entry

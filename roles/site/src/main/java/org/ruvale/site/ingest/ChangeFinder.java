@@ -62,6 +62,15 @@ final class ChangeFinder {
     return impliedWithdrawals.completeBatch(upload, optOuts.getList(), endRow);
   }
 
+  /** Adds the withdrawals that {@code upload} implied when it became the batch {@code entry}. */
+  CompletedBatch completeEarlierBatch(UploadReader.Upload upload, ControlBatch entry)
+      throws IOException {
+    return impliedWithdrawals.completeBatch(
+        upload,
+        optOuts.getEarlierList(entry.getOptOutChangeCount()),
+        entry.getDiscardedRowCount() == entry.getFirstRow() ? 0 : entry.getFirstRow());
+  }
+
   /** Returns whether the known opt-outs or the erased rows have changed since the completion. */
   boolean isOutdated(CompletedBatch completed) {
     return completed.optOuts().getChangeCount() != optOuts.getList().getChangeCount()

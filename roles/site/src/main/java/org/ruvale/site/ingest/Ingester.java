@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -26,7 +27,6 @@ import org.ruvale.node.Failpoints;
 import org.ruvale.site.PeerHistoryCheck;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.ingest.BatchCommitter.Outcome;
-import org.ruvale.site.ingest.ImpliedWithdrawals.CompletedBatch;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.LogFollower;
 import org.ruvale.site.log.RecordIndex;
@@ -135,25 +135,30 @@ public final class Ingester {
   public BatchReceipt replaceRecords(
       InputStream upload, UploadOptions options, String lostBatchId, boolean isDryRun)
       throws IOException, InterruptedException {
-    try (UploadReader.Upload parsed = reader.readUpload(upload, options);
-        CompletedBatch completed = completeWithoutLog(parsed)) {
+    try (UploadReader.Upload parsed = reader.readUpload(upload, options)) {
       if (isDryRun) {
         return new BatchReceipt(
-            null,
-            BatchProgress.VALID,
-            false,
-            lostBatches.previewReplacement(completed.batch(), lostBatchId));
+            null, BatchProgress.VALID, false, lostBatches.previewReplacement(parsed, lostBatchId));
       }
-      return awaitOutcome(
-          lostBatches.replaceRecords(completed.batch(), parsed.digest(), lostBatchId),
-          Duration.ZERO,
-          false);
+      return awaitOutcome(lostBatches.replaceRecords(parsed, lostBatchId), Duration.ZERO, false);
     }
   }
 
-  private CompletedBatch completeWithoutLog(UploadReader.Upload upload) throws IOException {
-    replica.optOuts().readList();
-    return changeFinder.completeBatch(upload, 0);
+  /**
+   * Returns the batch of an opt-out whose segment is neither on this replica nor on a live peer.
+   */
+  Optional<ControlBatch> findMissingOptOut() {
+    return replica
+        .follower()
+        .findMissingBatch()
+        .filter(entry -> entry.getMetadata().equals(UploadReader.Upload.OPT_OUT_DIGEST));
+  }
+
+  /** Stores the missing segment of an opt-out again, if it has withdrawn {@code recordIds}. */
+  void recreateOptOut(List<String> recordIds) throws IOException, InterruptedException {
+    try (UploadReader.Upload upload = reader.createOptOut(recordIds)) {
+      lostBatches.recreateBatch(upload);
+    }
   }
 
   /** Returns the rows of this replica's log, once it has all batches and opt-outs. */
@@ -173,11 +178,8 @@ public final class Ingester {
   /** Answers the retry of the upload whose segment is missing, and stores that segment again. */
   public BatchReceipt recreateBatch(InputStream upload, UploadOptions options)
       throws IOException, InterruptedException {
-    try (UploadReader.Upload parsed = reader.readUpload(upload, options);
-        CompletedBatch completed =
-            changeFinder.completeBatch(parsed, replica.log().getRowCount())) {
-      return awaitOutcome(
-          lostBatches.recreateBatch(completed.batch(), parsed.digest()), Duration.ZERO, false);
+    try (UploadReader.Upload parsed = reader.readUpload(upload, options)) {
+      return awaitOutcome(lostBatches.recreateBatch(parsed), Duration.ZERO, false);
     }
   }
 

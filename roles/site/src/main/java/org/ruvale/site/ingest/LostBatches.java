@@ -16,6 +16,7 @@ import org.ruvale.site.PeerHistoryCheck;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.ingest.BatchCommitter.Outcome;
+import org.ruvale.site.ingest.ImpliedWithdrawals.CompletedBatch;
 import org.ruvale.site.log.LogFollower;
 import org.ruvale.site.segment.BatchSummary;
 import org.ruvale.site.segment.Segment;
@@ -58,7 +59,7 @@ final class LostBatches {
    * Recreates the segment that this replica cannot obtain from the upload that caused it. The same
    * file and earlier rows give the same bytes, which the batch's digest confirms.
    */
-  Outcome recreateBatch(ParsedBatch batch, ByteString uploadDigest) throws IOException {
+  Outcome recreateBatch(UploadReader.Upload upload) throws IOException {
     ControlBatch entry =
         follower
             .findMissingBatch()
@@ -70,12 +71,14 @@ final class LostBatches {
             "This replica lacks batch %s, committed at %s, and this upload does not recreate it. If its file is lost too, see `ruvale ingest --replace-lost-batch`"
                 .formatted(
                     entry.getIdempotencyKey(), Instant.ofEpochMilli(entry.getCommittedAtMillis())));
-    if (!entry.getMetadata().equals(uploadDigest)) {
+    if (!entry.getMetadata().equals(upload.digest())) {
       throw refusal;
     }
-    ChangeSet changes =
-        changeFinder.findChanges(batch, entry.getFirstRow(), entry.getOvertakenSequencesList());
-    try (FileOutput segment = replica.store().getLocalStore().create(Segment.FORMAT)) {
+    try (CompletedBatch completed = changeFinder.completeEarlierBatch(upload, entry);
+        FileOutput segment = replica.store().getLocalStore().create(Segment.FORMAT)) {
+      ChangeSet changes =
+          changeFinder.findChanges(
+              completed.batch(), entry.getFirstRow(), entry.getOvertakenSequencesList());
       changes.writeSegment(segment, replica.environment().threadCount());
       segment.commit(digest -> {
         if (!secrets.computeBatchDigest(digest).equals(entry.getDigest())) {
@@ -83,8 +86,8 @@ final class LostBatches {
         }
         return SiteDirectory.getSegmentName(entry.getDigest());
       });
+      return new Outcome(entry.getIdempotencyKey(), entry, true, changes.summarizeBatch());
     }
-    return new Outcome(entry.getIdempotencyKey(), entry, true, changes.summarizeBatch());
   }
 
   /**
@@ -92,23 +95,35 @@ final class LostBatches {
    * lost. The earlier rows cannot stay: nobody knows which of them that batch withdrew or
    * corrected.
    */
-  Outcome replaceRecords(ParsedBatch batch, ByteString uploadDigest, String lostBatchId)
+  Outcome replaceRecords(UploadReader.Upload upload, String lostBatchId)
       throws IOException, InterruptedException {
+    ControlWatermark head = replica.readHead();
+    try (CompletedBatch completed = changeFinder.completeBatch(upload, 0)) {
+      return commitReplacement(upload, completed, lostBatchId, head);
+    }
+  }
+
+  private Outcome commitReplacement(
+      UploadReader.Upload upload,
+      CompletedBatch completed,
+      String lostBatchId,
+      ControlWatermark head)
+      throws IOException, InterruptedException {
+    ByteString uploadDigest = upload.digest();
     String batchId =
         secrets.computeBatchId(
             "replacement " + HexFormat.of().formatHex(uploadDigest.toByteArray()) + lostBatchId);
-    ControlWatermark head = replica.readHead();
     if (follower
         .findMissingBatch()
         .filter(missing -> missing.getIdempotencyKey().equals(batchId))
         .isPresent()) {
-      return recreateBatch(batch, uploadDigest);
+      return recreateBatch(upload);
     }
     Optional<Outcome> earlier = history.findOutcome(batchId, true);
     if (earlier.isPresent()) {
       return earlier.get();
     }
-    ChangeSet changes = findReplacement(batch, lostBatchId, head);
+    ChangeSet changes = findReplacement(completed.batch(), lostBatchId, head);
     replica.checkRestoreIsCollected();
     StoredFile file = replica.storeSegment(changes);
     long endRow = head.getRowCount() + changes.getRowCount();
@@ -122,6 +137,7 @@ final class LostBatches {
                 .setIdempotencyKey(batchId)
                 .setDigest(secrets.computeBatchDigest(file.digest()))
                 .setMetadata(uploadDigest)
+                .setOptOutChangeCount(completed.optOuts().getChangeCount())
                 .setRowCount(changes.getRowCount())
                 .setReplacingRowCount(head.getRowCount())
                 .setDiscardedRowCount(head.getRowCount())
@@ -134,8 +150,12 @@ final class LostBatches {
   }
 
   /** Returns what {@link #replaceRecords} would store. */
-  BatchSummary previewReplacement(ParsedBatch batch, String lostBatchId) {
-    return findReplacement(batch, lostBatchId, replica.readHead()).summarizeBatch();
+  BatchSummary previewReplacement(UploadReader.Upload upload, String lostBatchId)
+      throws IOException {
+    ControlWatermark head = replica.readHead();
+    try (CompletedBatch completed = changeFinder.completeBatch(upload, 0)) {
+      return findReplacement(completed.batch(), lostBatchId, head).summarizeBatch();
+    }
   }
 
   private ChangeSet findReplacement(ParsedBatch batch, String lostBatchId, ControlWatermark head) {

@@ -20,6 +20,7 @@ import org.ruvale.site.optout.OptOutStore;
 import org.ruvale.site.optout.PatientKey;
 import org.ruvale.site.optout.PatientRecords;
 import org.ruvale.site.optout.PatientRecords.PatientRecord;
+import org.ruvale.wire.ControlBatch;
 import org.ruvale.wire.SiteErasure;
 
 /**
@@ -163,6 +164,22 @@ public final class OptOutRequests {
     }
     checkedRowCount = endRow;
     checkedChangeCount = list.getChangeCount();
+  }
+
+  /**
+   * Recreates the segment of an opt-out that a backup lacks, from the list as it then was. No user
+   * has a file for it. One thread calls this in a loop.
+   */
+  public void recreateMissingBatch() throws IOException, InterruptedException {
+    ControlBatch entry = ingester.findMissingOptOut().orElse(null);
+    if (entry != null && !records.log().recreateErasedSegment(entry)) {
+      OptOutList list = store.getEarlierList(entry.getOptOutChangeCount());
+      ingester.recreateOptOut(
+          records.findRecords(list::excludesPatient, 0, entry.getFirstRow()).stream()
+              .filter(PatientRecord::isSelected)
+              .map(PatientRecord::recordId)
+              .toList());
+    }
   }
 
   /**

@@ -37,17 +37,30 @@ public record PatientList(Map<String, Long> linesById) {
     }
     List<String> lines = text.lines().limit(CsvSource.HEADER_SEARCH_LINES).toList();
     for (int index = 0; index < lines.size(); index++) {
-      // A header of one column fits every separator, and its rows must then have none.
+
       for (char separator : CsvSource.SEPARATORS) {
         Row header = CsvSource.parseLine(lines.get(index), separator);
         OptionalInt cellIndex = Header.findColumnIndex(header, COLUMN, format);
         if (cellIndex.isPresent()) {
           checkTitleLines(lines.subList(0, index), separator);
-          return readRows(text, separator, index + 1, header, cellIndex.getAsInt());
+          return readRows(
+              text,
+              header.cells().size() > 1 ? separator : findSeparator(text),
+              index + 1,
+              header,
+              cellIndex.getAsInt());
         }
       }
     }
-    return readRows(text, ',', 0, new Row(0, List.of(COLUMN)), 0);
+    return readRows(text, findSeparator(text), 0, new Row(0, List.of(COLUMN)), 0);
+  }
+
+  /** A spreadsheet can end the lines of a single column with its separator. */
+  private static char findSeparator(String text) {
+    return CsvSource.SEPARATORS.stream()
+        .filter(separator -> text.indexOf(separator) >= 0)
+        .findFirst()
+        .orElse(',');
   }
 
   /** Sorting a file with its header line moves ids above it. */

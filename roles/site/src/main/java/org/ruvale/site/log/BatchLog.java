@@ -191,10 +191,21 @@ public final class BatchLog {
     for (StoredBatch batch : batchesByFirstRow.tailMap(discardedRowCount).values()) {
       BitSet rows = erasedRows.getRows(batch);
       if (batch.segment().getErasedRowCount() < rows.cardinality()) {
-        files.eraseRows(batch.entry().getDigest(), rows);
+        files.eraseRows(batch.entry().getDigest(), reopenBatch(batch).segment(), rows);
         reopenBatch(batch);
       }
     }
+  }
+
+  /** Writes a blank file for a missing batch whose rows are all erased; false for another batch. */
+  public boolean recreateErasedSegment(ControlBatch entry) throws IOException {
+    StoredBatch blank = createDiscarded(entry);
+    BitSet rows = erasedRows.getRows(blank);
+    boolean isErased = rows.cardinality() == entry.getRowCount();
+    if (isErased) {
+      files.eraseRows(entry.getDigest(), blank.segment(), rows);
+    }
+    return isErased;
   }
 
   /** Deletes the files of the discarded batches, which are never read. */
@@ -239,7 +250,12 @@ public final class BatchLog {
   /** Indexes the batch's file again, since an erasure or a repair may have replaced it. */
   private StoredBatch reopenBatch(StoredBatch batch) throws IOException {
     StoredBatch reopened = openBatch(batch.entry());
-    batchesByFirstRow.replace(batch.entry().getFirstRow(), batch, reopened);
+    batchesByFirstRow.computeIfPresent(
+        batch.entry().getFirstRow(),
+        (firstRow, listed) ->
+            firstRow >= discardedRowCount && listed.entry().equals(batch.entry())
+                ? reopened
+                : listed);
     return reopened;
   }
 

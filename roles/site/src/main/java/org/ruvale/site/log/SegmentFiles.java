@@ -30,11 +30,11 @@ record SegmentFiles(ReplicatedStore store, SiteSecrets secrets) {
     }
   }
 
-  /** Atomically replaces the file by one in which {@code erasedRows} are blank. */
-  void eraseRows(ByteString batchDigest, BitSet erasedRows) throws IOException {
+  /** Atomically replaces the file by {@code source} with {@code erasedRows} blank. */
+  void eraseRows(ByteString batchDigest, Segment source, BitSet erasedRows) throws IOException {
     String name = SiteDirectory.getSegmentName(batchDigest);
     try (FileOutput output = store.getLocalStore().create(Segment.FORMAT)) {
-      openSegment(batchDigest).writeErased(output, name, erasedRows);
+      source.writeErased(output, name, erasedRows);
       output.commit(name);
     }
   }

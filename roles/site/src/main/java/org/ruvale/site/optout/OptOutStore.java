@@ -54,6 +54,11 @@ public final class OptOutStore {
     return list;
   }
 
+  /** Returns the list after its first {@code changeCount} changes. */
+  public synchronized OptOutList getEarlierList(int changeCount) {
+    return new OptOutList(hashFunction, changes.values().stream().limit(changeCount).toList());
+  }
+
   /** Returns whether control and the files have been merged since the start. */
   public boolean isSynchronized() {
     return isSynchronized;

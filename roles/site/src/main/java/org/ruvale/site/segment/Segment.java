@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -180,7 +181,16 @@ public final class Segment {
       writeRowGroup(output, readRowGroup(frame.firstRow(), erasedRows).encodeColumns(columnNames));
     }
     SegmentFooter parsed =
-        JSON.readValue(readFrame(Objects.requireNonNull(path), footer), SegmentFooter.class);
+        path == null
+            ? new SegmentFooter(
+                columnNames,
+                List.of(),
+                new QualitySummary(countRows(), Map.of(), Map.of(), List.of(), List.of()),
+                null,
+                null,
+                null,
+                null)
+            : JSON.readValue(readFrame(path, footer), SegmentFooter.class);
     writeFooter(
         output,
         new SegmentFooter(

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.LiveRows;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.log.StoredBatch;
+import org.ruvale.site.optout.OptOutList;
 import org.ruvale.site.segment.BatchSummary;
 import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.Segment;
@@ -35,6 +37,7 @@ import org.ruvale.storage.ReplicatedStore;
 import org.ruvale.storage.StoredFile;
 import org.ruvale.wire.ControlBatch;
 import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.SiteOptOutChange;
 
 /** One replica without a peer or control, which stores files as an upload does. */
 public final class TestSite {
@@ -43,13 +46,17 @@ public final class TestSite {
           DataDictionary.DEFAULT, List.of("health_number"), new StandbyLayout(List.of()));
 
   final Path segmentDirectory;
-  final BatchLog log;
+  public final BatchLog log;
   final RecordIndex index;
   final StoredRowIndexer indexer;
   RejectedRows rejectedRows;
   boolean recordsLiveRowDigests = true;
   List<Long> deferredSequences = List.of();
-  private final SiteSecrets secrets;
+  UploadOptions.Snapshot snapshot;
+  OptOutList optOuts;
+  final SiteSecrets secrets;
+  private final List<SiteOptOutChange> optOutChanges = new ArrayList<>();
+  private final ImpliedWithdrawals impliedWithdrawals;
   private final FileStore store;
   private final UploadReader reader;
   private final PatientRecordLimit recordLimit;
@@ -77,17 +84,18 @@ public final class TestSite {
     paddedIds = new PaddedPatientIds(log, index);
     recordLimit = new PatientRecordLimit(log, index, identities);
     indexer = new StoredRowIndexer(log, index, identities, paddedIds);
-    reader =
-        new UploadReader(
-            new Ingester.Environment(
-                name,
-                () -> null,
-                Clock.systemUTC(),
-                () -> SCHEMA,
-                secrets,
-                store,
-                segmentDirectory,
-                3));
+    var environment =
+        new Ingester.Environment(
+            name, () -> null, Clock.systemUTC(), () -> SCHEMA, secrets, store, segmentDirectory, 3);
+    reader = new UploadReader(environment);
+    impliedWithdrawals = new ImpliedWithdrawals(environment, log, index, birthDates);
+    optOuts = new OptOutList(secrets.patientKeys(), List.of());
+  }
+
+  void addOptOutChanges(List<SiteOptOutChange.Builder> changes) {
+    changes.forEach(
+        change -> optOutChanges.add(change.setTimeMillis(optOutChanges.size() + 1L).build()));
+    optOuts = new OptOutList(secrets.patientKeys(), optOutChanges);
   }
 
   public BatchSummary ingestText(String csv) throws IOException, InterruptedException {
@@ -102,10 +110,16 @@ public final class TestSite {
   BatchSummary ingestStream(InputStream body, InputFormat format)
       throws IOException, InterruptedException {
     try (UploadReader.Upload upload =
-        reader.readUpload(body, new UploadOptions(format, rejectedRows, null))) {
-      recordLimit.checkRows(upload.batch().rows(), log.getRowCount());
-      paddedIds.checkRows(upload.batch().rows(), log.getRowCount());
-      ChangeSet changes = findChanges(upload.batch());
+            reader.readUpload(body, new UploadOptions(format, rejectedRows, snapshot));
+        var completed = impliedWithdrawals.completeBatch(upload, optOuts, log.getRowCount())) {
+      completed
+          .refusal()
+          .ifPresent(refusal -> {
+            throw refusal;
+          });
+      recordLimit.checkRows(completed.batch().rows(), log.getRowCount());
+      paddedIds.checkRows(completed.batch().rows(), log.getRowCount());
+      ChangeSet changes = findChanges(completed.batch());
       changes.checkRespelledWithdrawals();
       if (changes.getRowCount() == 0) {
         return changes.summarizeBatch();
