@@ -12,13 +12,17 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.wrapped.ProgressBarWrappedInputStream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.client.IngestOptions;
+import org.ruvale.client.RefusalException;
 import org.ruvale.client.SiteClient;
+import org.ruvale.readers.Conversion;
+import org.ruvale.readers.ScratchDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,6 +43,7 @@ final class IngestCommand implements Callable<Integer> {
   @Mixin OutputOption output;
   @Mixin InputFormatOptions format;
   @Mixin SnapshotOptions snapshot;
+  @Mixin ReaderOptions reader;
 
   @Option(
       names = "--site",
@@ -49,9 +54,9 @@ final class IngestCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "FILE",
-      arity = "1..*",
+      arity = "0..*",
       description = "CSV, gzipped CSV or Parquet files, in ingest order; - is standard input.")
-  List<Path> files;
+  List<Path> files = new ArrayList<>();
 
   @Option(
       names = "--no-wait",
@@ -84,8 +89,11 @@ final class IngestCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (reader.checkInput(files)) {
+      return ingestConversion();
+    }
     if (!files.contains(STANDARD_INPUT)) {
-      return ingestFiles(files);
+      return ingestFiles(files, null);
     }
     if (files.size() > 1) {
       throw new IllegalArgumentException(
@@ -97,16 +105,51 @@ final class IngestCommand implements Callable<Integer> {
     try (OutputStream stream = Files.newOutputStream(copy)) {
       System.in.transferTo(stream);
     }
-    return ingestFiles(List.of(copy));
+    return ingestFiles(List.of(copy), null);
   }
 
-  /** Uploads {@code sources}, which have the contents of {@link #files}. */
-  private int ingestFiles(List<Path> sources) throws IOException, InterruptedException {
+  private int ingestConversion() throws IOException, InterruptedException {
+    if (!snapshot.prefixes.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--omop and --fhir choose the prefixes of a snapshot themselves");
+    }
+    if (rejectsPath != null) {
+      reader.checkOutsideInput(rejectsPath);
+    }
+    // A wrong site or profile fails before the conversion, which can take minutes.
+    var _ = profileOption.connectSite(site);
+    try (var scratch = new ScratchDirectory()) {
+      Conversion conversion = reader.convertInput(format, snapshot.isSnapshot, scratch.getPath());
+      if (lostBatchId == null && (snapshot.isSnapshot || reader.isOmop())) {
+        snapshot.isSnapshot = true;
+        snapshot.prefixes = conversion.recordIdPrefixes();
+      }
+      if (idempotencyKey == null && lostBatchId == null && reader.isOmop()) {
+        // A CDM is current also when it has returned to an earlier state, so a run is no retry.
+        idempotencyKey = UUID.randomUUID().toString();
+      }
+      return ingestFiles(List.of(conversion.file()), conversion);
+    }
+  }
+
+  /**
+   * Uploads {@code sources}, which have the contents of {@link #files} or of {@code conversion}.
+   */
+  private int ingestFiles(List<Path> sources, @Nullable Conversion conversion)
+      throws IOException, InterruptedException {
+    List<String> names =
+        conversion == null
+            ? files.stream().map(Path::toString).toList()
+            : List.of(reader.getName());
     if (idempotencyKey != null && files.size() > 1) {
       throw new IllegalArgumentException("--idempotency-key identifies one batch; give one file");
     }
     snapshot.checkFileCount(files.size());
-    List<Map.Entry<String, String>> parameters = new ArrayList<>(format.listParameters());
+    List<Map.Entry<String, String>> parameters =
+        new ArrayList<>(
+            conversion == null
+                ? format.listParameters()
+                : reader.listParameters(format, conversion));
     if (lostBatchId != null) {
       if (files.size() > 1) {
         throw new IllegalArgumentException("--replace-lost-batch takes one file with all records");
@@ -144,33 +187,41 @@ final class IngestCommand implements Callable<Integer> {
                             false,
                             timeout,
                             Stream.concat(parameters.stream(), further.stream()).toList()))));
-    for (Path file : files) {
+    for (String name : names) {
       try {
         batches.add(uploads.uploadFile(batches.size(), dryRun));
       } catch (IOException e) {
         System.err.println(
-            file
+            name
                 + " failed"
                 + (batches.isEmpty() || dryRun ? ":" : "; the files before it are committed:"));
-        throw e;
+        throw conversion != null && e instanceof RefusalException refusal
+            ? new ReceiptTranslator(conversion).translateRefusal(refusal)
+            : e;
       }
+    }
+    if (conversion != null) {
+      new ReceiptTranslator(conversion).translateReceipt(batches.getFirst().asObject());
     }
     if (rejectsPath != null) {
       new RejectsFile(rejectsPath).moveRows(batches.getFirst().asObject());
     }
     int exitStatus = 0;
-    for (int index = 0; index < files.size(); index++) {
-      Path file = files.get(index);
+    for (int index = 0; index < names.size(); index++) {
+      String name = names.get(index);
       JsonNode batch = batches.get(index);
       if (!noWait) {
         batch = client.waitUntilAcknowledgedOrDeferred(batch, Instant.now().plus(timeout));
       }
       if (batch.has("deferred")) {
-        System.err.println(file + ": " + batch.path("detail").asString());
+        System.err.println(name + ": " + batch.path("detail").asString());
         exitStatus = noWait ? 0 : DEFERRED_EXIT_STATUS;
       }
-      ObjectNode report = batch.asObject().objectNode().put("file", file.toString());
+      ObjectNode report = batch.asObject().objectNode().put("file", name);
       report.setAll(batch.asObject());
+      if (conversion != null) {
+        report.set("quality", batches.get(index).get("quality"));
+      }
       if (rejectsPath != null) {
         // A later receipt has only the accepted rows.
         report.setAll(batches.get(index).asObject().retain("row_count", "rejected"));

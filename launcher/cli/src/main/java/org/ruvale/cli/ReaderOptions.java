@@ -4,10 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.readers.Conversion;
@@ -42,6 +44,12 @@ final class ReaderOptions {
       description = "For --fhir: an earlier export, with resources that this one refers to.")
   List<Path> earlierExports = new ArrayList<>();
 
+  @Option(
+      names = "--patient-identifier",
+      paramLabel = "SYSTEM",
+      description = "For --fhir: take patient_id from the identifier of this system, not from id.")
+  @Nullable String patientIdentifierSystem;
+
   /** Returns whether a reader gives the input, and not {@code files}. */
   boolean checkInput(List<Path> files) {
     checkArgument(
@@ -53,16 +61,32 @@ final class ReaderOptions {
     checkArgument(
         (identities == null) == (omopLocation == null),
         "--omop and --identities go together; without a patient index, give --identities none");
-    checkArgument(earlierExports.isEmpty() || fhirDirectory != null, "--references needs --fhir");
+    checkArgument(
+        (earlierExports.isEmpty() && patientIdentifierSystem == null) || fhirDirectory != null,
+        "--references and --patient-identifier need --fhir");
     return files.isEmpty();
+  }
+
+  /** Refuses a rejects file that would replace an input. */
+  void checkOutsideInput(Path rejectsPath) throws IOException {
+    if (Files.notExists(rejectsPath) || RejectsFile.isRejectsFile(rejectsPath)) {
+      return;
+    }
+    Path rejects = rejectsPath.toRealPath();
+    for (Object input :
+        Stream.concat(Stream.of(omopLocation, identities, fhirDirectory), earlierExports.stream())
+            .filter(Objects::nonNull)
+            .toList()) {
+      Path path = Path.of(input.toString());
+      checkArgument(
+          !Files.exists(path) || !rejects.startsWith(path.toRealPath()),
+          "--rejects needs a file other than the input: %s",
+          rejectsPath);
+    }
   }
 
   boolean isOmop() {
     return omopLocation != null;
-  }
-
-  boolean isDatabase() {
-    return omopLocation != null && PostgresLocation.isUrl(omopLocation);
   }
 
   /** Returns the input's name, without credentials. */
@@ -75,7 +99,8 @@ final class ReaderOptions {
   Conversion convertInput(InputFormatOptions format, boolean isSnapshot, Path scratchDirectory)
       throws IOException {
     return omopLocation == null
-        ? new FhirReader(requireNonNull(fhirDirectory), earlierExports, isSnapshot)
+        ? new FhirReader(
+                requireNonNull(fhirDirectory), earlierExports, patientIdentifierSystem, isSnapshot)
             .convertRecords(scratchDirectory)
         : new OmopReader(
                 omopLocation, requireNonNull(identities), format.createFormat(), System.getenv())
@@ -83,14 +108,15 @@ final class ReaderOptions {
   }
 
   /** Returns the parameters of the upload, but for those of a snapshot. */
-  List<Map.Entry<String, String>> listParameters(InputFormatOptions format) {
+  List<Map.Entry<String, String>> listParameters(InputFormatOptions format, Conversion conversion) {
     // The reader has applied the others.
     List<String> siteParameters = List.of("date_format", "time_zone", "ignore_column");
     return Stream.of(
             format.listParameters().stream()
                 .filter(parameter -> siteParameters.contains(parameter.getKey())),
             Stream.of(Map.entry("decimal_separator", ".")),
-            Stream.of(Map.entry("resolve_patients", "true")).filter(_ -> !isOmop()))
+            Stream.of(Map.entry("resolve_patients", FhirReader.RECORD_ID_PREFIX))
+                .filter(_ -> conversion.lacksPatients()))
         .flatMap(group -> group)
         .toList();
   }

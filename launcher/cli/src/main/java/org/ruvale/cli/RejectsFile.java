@@ -1,9 +1,11 @@
 package org.ruvale.cli;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -16,6 +18,8 @@ import tools.jackson.databind.node.ObjectNode;
  * The file of {@code ingest --rejects}. It has identifiers, so only its owner can read a new one.
  */
 record RejectsFile(Path path) {
+  private static final String LINE_COLUMN = "rejected_line";
+
   /** Fails before the upload if the file cannot be written, or is the input. */
   void checkWritable(Path inputFile) throws IOException {
     if (Files.notExists(path)) {
@@ -27,10 +31,17 @@ record RejectsFile(Path path) {
     }
   }
 
+  /** Returns whether {@code file} is empty, or an earlier run has written it. */
+  static boolean isRejectsFile(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return LINE_COLUMN.startsWith(new String(input.readNBytes(LINE_COLUMN.length()), US_ASCII));
+    }
+  }
+
   /** Moves the rejected rows from {@code receipt} to the file. */
   void moveRows(ObjectNode receipt) throws IOException {
     try (CsvWriter csv = CsvWriter.builder().build(path)) {
-      csv.writeRecord(prependCells("rejected_line", "rejected_cause", receipt.path("header")));
+      csv.writeRecord(prependCells(LINE_COLUMN, "rejected_cause", receipt.path("header")));
       for (JsonNode row : receipt.path("rejected_rows")) {
         String causes =
             row.path("errors")

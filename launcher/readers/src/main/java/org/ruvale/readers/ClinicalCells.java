@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.CharMatcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.site.input.NumericText;
 
 /** The clinical cells of one record. The site parses and validates the dates. */
 public final class ClinicalCells {
@@ -38,11 +37,8 @@ public final class ClinicalCells {
    * OMOP concept id and has not the form of SNOMED CT's. Returns whether it did.
    */
   public boolean addSourceCode(String code) {
-    // A site reads 78791.0 as an exported integer.
-    String integer = NumericText.removeZeroFraction(code);
-    boolean isNumber =
-        DIGITS.matchesAllOf(integer) && (integer.equals(code) || integer.length() > 3);
-    return (!isNumber || SNOMED_ID.matcher(integer).matches()) && concepts.addCode(code);
+    return (!DIGITS.matchesAllOf(code) || SNOMED_ID.matcher(code).matches())
+        && concepts.addCode(code);
   }
 
   /**
@@ -54,7 +50,7 @@ public final class ClinicalCells {
    */
   public void setValue(String number, String unit, Notes notes) {
     double parsedNumber = parseNumber(number);
-    checkArgument(Double.isFinite(parsedNumber), "expected a decimal number");
+    checkArgument(Double.isFinite(parsedNumber), "expected a decimal number as the value");
     value = number;
     StandardMeasurement candidate = StandardMeasurement.findMeasurement(concepts.codes);
     if (candidate != null && !candidate.acceptsValue(parsedNumber, unit)) {

@@ -9,7 +9,12 @@ import java.util.List;
  * @param file CSV in UTF-8 with a byte-order mark and decimal points
  * @param recordIdPrefixes the start of each {@code record_id}, for each table or resource type that
  *     the input has
+ * @param lacksPatients whether a row names a patient by id alone, which the site must resolve
  * @param notes what was not converted, with counts
  */
 public record Conversion(
-    Path file, Origins origins, List<String> recordIdPrefixes, List<String> notes) {}
+    Path file,
+    Origins origins,
+    List<String> recordIdPrefixes,
+    boolean lacksPatients,
+    List<String> notes) {}

@@ -35,8 +35,12 @@ public final class RecordWriter implements Closeable {
   private final List<Source> sources = new ArrayList<>();
   private final StringBuilder line = new StringBuilder();
   private long lineCount;
+  private boolean lacksPatients;
 
-  /** Writes the header. Errors in it are reported at {@code identitySource}. */
+  /**
+   * Writes the header; {@code identityColumns} start with {@code patient_id}. Errors in it are
+   * reported at {@code identitySource}.
+   */
   public RecordWriter(Path directory, List<String> identityColumns, Source identitySource)
       throws IOException {
     recordsFile = directory.resolve("records.csv");
@@ -65,6 +69,12 @@ public final class RecordWriter implements Closeable {
       }
     }
     return cell;
+  }
+
+  /** Returns the identity of a patient that the input lacks, which the site must resolve. */
+  public String referToPatient(String patientId) {
+    lacksPatients = true;
+    return formatCell(patientId) + emptyIdentity;
   }
 
   /** Sets the source of the following positions. */
@@ -120,6 +130,7 @@ public final class RecordWriter implements Closeable {
         recordsFile,
         new Origins(originsFile, List.copyOf(sources), lineCount),
         List.copyOf(recordIdPrefixes),
+        lacksPatients,
         notes.listNotes());
   }
 

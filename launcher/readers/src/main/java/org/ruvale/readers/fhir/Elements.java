@@ -25,7 +25,7 @@ final class Elements {
 
   record CodeableConcept(@Nullable List<Coding> coding) {}
 
-  record Identifier(@Nullable String system, @Nullable String value) {}
+  record Identifier(@Nullable String use, @Nullable String system, @Nullable String value) {}
 
   record Reference(
       @Nullable String reference, @Nullable String type, @Nullable Identifier identifier) {}

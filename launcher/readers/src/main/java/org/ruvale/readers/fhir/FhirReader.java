@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.readers.Conversion;
 import org.ruvale.readers.LookupTable;
 import org.ruvale.readers.Notes;
@@ -24,9 +25,16 @@ import org.ruvale.readers.fhir.ResourceParser.Skipped;
  * Converts a Bulk Data export in one pass.
  *
  * @param earlierExports oldest first; they give only the resources that {@code directory} refers to
+ * @param patientIdentifierSystem that of the identifier that is {@code patient_id}; null for the id
  * @param isSnapshot whether the site will withdraw the records that the export lacks
  */
-public record FhirReader(Path directory, List<Path> earlierExports, boolean isSnapshot) {
+public record FhirReader(
+    Path directory,
+    List<Path> earlierExports,
+    @Nullable String patientIdentifierSystem,
+    boolean isSnapshot) {
+  public static final String RECORD_ID_PREFIX = "fhir/";
+
   /**
    * Writes the records into {@code scratchDirectory}.
    *
@@ -43,7 +51,9 @@ public record FhirReader(Path directory, List<Path> earlierExports, boolean isSn
         var writer =
             new RecordWriter(
                 scratchDirectory, PatientIdentity.COLUMNS, new Source("the export", "line"))) {
-      var converter = new ResourceConverter(references, versions, writer, isSnapshot, notes);
+      var converter =
+          new ResourceConverter(
+              references, versions, writer, patientIdentifierSystem, isSnapshot, notes);
       for (Path earlierExport : earlierExports) {
         loadReferenceTargets(earlierExport, converter);
       }

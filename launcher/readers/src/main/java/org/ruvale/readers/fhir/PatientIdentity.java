@@ -55,11 +55,6 @@ final class PatientIdentity {
             getText(address.postalCode())));
   }
 
-  /** Returns the cells of a patient that the export lacks, which the site completes. */
-  static String formatPatientId(String patientId) {
-    return RecordWriter.formatCells(List.of(patientId)) + ",".repeat(COLUMNS.size() - 1);
-  }
-
   private static int rankEntry(@Nullable String use, @Nullable Period period) {
     if (period != null && period.end() != null) {
       return 3;

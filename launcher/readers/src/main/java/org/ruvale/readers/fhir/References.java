@@ -61,6 +61,19 @@ final class References implements AutoCloseable {
     }
   }
 
+  void addPatientId(String id, String patientId) {
+    entries.putValue('#' + id, patientId);
+  }
+
+  @Nullable String findPatientId(String id) {
+    return entries.findValue('#' + id);
+  }
+
+  boolean isSharedByPatients(String system, String value) {
+    return AMBIGUOUS.equals(
+        entries.findValue(ResourceType.PATIENT.typeName + '?' + system + '|' + value));
+  }
+
   @Nullable String findValue(Target target) {
     return target.id() == null ? null : entries.findValue(target.typeName() + '/' + target.id());
   }

@@ -7,6 +7,7 @@ import static org.ruvale.readers.fhir.Elements.getText;
 import java.io.IOException;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.readers.ClinicalCells;
 import org.ruvale.readers.CodeCell;
 import org.ruvale.readers.LookupTable;
@@ -26,8 +27,12 @@ record ResourceConverter(
     References references,
     LookupTable versions,
     RecordWriter writer,
+    @Nullable String patientIdentifierSystem,
     boolean isSnapshot,
     Notes notes) {
+
+  private static final String NO_IDENTIFIER =
+      "the Patient has no identifier of the system of --patient-identifier";
 
   /** Returns false if an earlier line has a newer version of the resource. */
   boolean registerVersion(ResourceType type, String id, Resource resource) {
@@ -55,8 +60,13 @@ record ResourceConverter(
   void addReferenceTarget(ResourceType type, String id, Resource resource) {
     var codes = new CodeCell();
     if (resource instanceof Resource.Patient patient) {
+      String patientId = findPatientId(id, patient);
+      references.addPatientId(id, patientId);
       references.addResource(
-          type, id, patient.identifier, PatientIdentity.formatIdentity(id, patient));
+          type,
+          id,
+          patient.identifier,
+          patientId.isEmpty() ? "" : PatientIdentity.formatIdentity(patientId, patient));
     } else if (resource instanceof Resource.Medication medication) {
       EventMapper.addDrugCodes(medication.code, codes);
       references.addResource(type, id, medication.identifier, codes.toString());
@@ -68,18 +78,34 @@ record ResourceConverter(
     }
   }
 
+  /** Returns an empty text if the patient lacks the identifier. */
+  private String findPatientId(String id, Resource.Patient patient) {
+    return patientIdentifierSystem == null
+        ? id
+        : getList(patient.identifier).stream()
+            .filter(identifier ->
+                patientIdentifierSystem.equals(identifier.system())
+                    && !"old".equals(identifier.use()))
+            .map(identifier -> getText(identifier.value()))
+            .findFirst()
+            .orElse("");
+  }
+
   /** A death is a record. A living patient withdraws one that an earlier export had. */
   void writePatient(long line, String id, Resource.Patient patient) throws IOException {
     String recordId = ResourceType.PATIENT.recordIdPrefix + id;
-    if (patient.deceasedDateTime != null || Boolean.TRUE.equals(patient.deceasedBoolean)) {
+    String patientId = findPatientId(id, patient);
+    if (patient.deceasedDateTime == null && !Boolean.TRUE.equals(patient.deceasedBoolean)) {
+      writer.writeWithdrawal(line, recordId);
+    } else if (patientId.isEmpty()) {
+      writer.writeInvalidRow(line, recordId, NO_IDENTIFIER);
+    } else {
       String date = new EventMapper(references, notes).selectDate(patient.deceasedDateTime);
       writer.writeRecord(
           line,
           recordId,
-          PatientIdentity.formatIdentity(id, patient),
+          PatientIdentity.formatIdentity(patientId, patient),
           new ClinicalCells(ResourceType.PATIENT.recordType, date, ""));
-    } else {
-      writer.writeWithdrawal(line, recordId);
     }
   }
 
@@ -112,7 +138,7 @@ record ResourceConverter(
     var contained = References.findContained(event, subject, Resource.Patient.class, "subject");
     if (contained != null) {
       // The id of a contained resource is unique only in its container.
-      return PatientIdentity.formatIdentity("", contained);
+      return PatientIdentity.formatIdentity(findPatientId("", contained), contained);
     }
     Target target = references.resolveReference(subject, ResourceType.PATIENT, "subject");
     if (!target.typeName().equals(ResourceType.PATIENT.typeName)) {
@@ -120,13 +146,17 @@ record ResourceConverter(
     }
     String identity = references.findValue(target);
     if (identity != null) {
+      checkArgument(!identity.isEmpty(), NO_IDENTIFIER);
       return identity;
     }
-    if (target.id() == null || target.id().isEmpty() || isSnapshot) {
+    if (target.id() == null
+        || target.id().isEmpty()
+        || isSnapshot
+        || patientIdentifierSystem != null) {
       throw new IllegalArgumentException(
           "the export lacks the Patient of subject" + EventMapper.MISSING_RESOURCE_REMEDY);
     }
-    return PatientIdentity.formatPatientId(target.id());
+    return writer.referToPatient(target.id());
   }
 
   /**
@@ -151,10 +181,27 @@ record ResourceConverter(
       String id = getText(target.id());
       checkArgument(!id.isEmpty(), "request.url names no id, as in Patient/ID");
       if (type == ResourceType.PATIENT) {
-        writer.writeWithdrawal(line, type.recordIdPrefix + id, PatientIdentity.formatPatientId(id));
+        writePatientDeletion(line, id);
       } else {
         writer.writeWithdrawal(line, type.recordIdPrefix + id);
       }
+    }
+  }
+
+  private void writePatientDeletion(long line, String id) throws IOException {
+    String recordId = ResourceType.PATIENT.recordIdPrefix + id;
+    String patientId = patientIdentifierSystem == null ? id : references.findPatientId(id);
+    if (patientId == null) {
+      writer.writeInvalidRow(
+          line,
+          recordId,
+          "the identifier of a deleted Patient is unknown" + EventMapper.MISSING_RESOURCE_REMEDY);
+    } else if (patientIdentifierSystem != null
+        && references.isSharedByPatients(patientIdentifierSystem, patientId)) {
+      notes.countRow("deleted patients whose records stay, because another has their identifier");
+      writer.writeWithdrawal(line, recordId);
+    } else {
+      writer.writeWithdrawal(line, recordId, writer.referToPatient(patientId));
     }
   }
 }

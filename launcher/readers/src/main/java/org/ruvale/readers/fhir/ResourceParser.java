@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -27,6 +28,7 @@ final class ResourceParser {
           .build();
 
   private static final String TYPE_PROPERTY = "resourceType";
+  private static final Pattern TYPE_NAME = Pattern.compile("[A-Z][a-z][A-Za-z]{1,62}");
   private static final List<ObjectReader> READERS =
       Stream.of(ResourceType.values()).map(type -> MAPPER.readerFor(type.resourceClass)).toList();
 
@@ -87,7 +89,7 @@ final class ResourceParser {
     ResourceType type = ResourceType.findType(typeName);
     if (type == null) {
       skipToEnd(parser);
-      return typeName.matches("[A-Z][A-Za-z]{1,63}")
+      return TYPE_NAME.matcher(typeName).matches()
           ? new Skipped(typeName)
           : new Malformed("the object has no valid resourceType");
     }

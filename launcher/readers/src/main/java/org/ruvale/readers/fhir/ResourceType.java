@@ -36,7 +36,7 @@ enum ResourceType {
     this.typeName = typeName;
     this.resourceClass = resourceClass;
     this.recordType = recordType;
-    recordIdPrefix = "fhir/" + typeName + "/";
+    recordIdPrefix = FhirReader.RECORD_ID_PREFIX + typeName + "/";
   }
 
   static @Nullable ResourceType findType(String typeName) {

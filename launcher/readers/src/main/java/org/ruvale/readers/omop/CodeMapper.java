@@ -6,6 +6,7 @@ import java.util.regex.Pattern;
 import org.ruvale.readers.ClinicalCells;
 import org.ruvale.readers.Notes;
 import org.ruvale.readers.omop.Vocabulary.Concept;
+import org.ruvale.site.input.NumericText;
 
 /**
  * Distributes a row's concept ids and source code over the codes columns. Many RxNorm and local
@@ -90,11 +91,12 @@ record CodeMapper(Vocabulary vocabulary, Notes notes) {
     if (standard.vocabulary().equals("RxNorm")) {
       cells.medications.addCode(standard.code());
     }
+    String integer = NumericText.removeZeroFraction(sourceValue);
     boolean resemblesRxNorm =
         source.isKnown()
             && !source.vocabulary().equals("RxNorm")
-            && sourceValue.length() <= MAX_RXNORM_DIGITS
-            && DIGITS.matchesAllOf(sourceValue);
+            && integer.length() <= MAX_RXNORM_DIGITS
+            && DIGITS.matchesAllOf(integer);
     return !resemblesRxNorm && cells.medications.addCode(sourceValue);
   }
 

@@ -103,6 +103,8 @@ final class EventConverter {
     names.put("start_date", table.startDateColumn);
     names.put("end_date", table.endDateColumn);
     names.put("value", "value_as_number");
+    names.put("birth_year", "year_of_birth of its person");
+    names.put("birth_date", "birth_date of its person");
     Set.of("diagnoses", "procedures", "medications")
         .forEach(column -> names.put(column, table.codePrefix + "_source_value"));
     return new Source(cursor.getSource().name(), cursor.getSource().unit(), names);
@@ -123,7 +125,14 @@ final class EventConverter {
             readDate(startDateIndex, startTimeIndex),
             readDate(endDateIndex, endTimeIndex));
     long sourceId = Ids.readConceptId(cursor, sourceConceptIndex);
-    context.codes().addCodes(table, conceptId, sourceId, cursor.getCell(sourceValueIndex), cells);
+    context
+        .codes()
+        .addCodes(
+            table,
+            conceptId,
+            sourceId,
+            Ids.parseSourceCode(cursor.getCell(sourceValueIndex)),
+            cells);
     switch (table) {
       case MEASUREMENT -> setValue(cells);
       case CONDITION_OCCURRENCE -> rememberPrincipalDiagnosis(cells);

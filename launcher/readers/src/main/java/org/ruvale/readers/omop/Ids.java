@@ -14,7 +14,19 @@ final class Ids {
   /** R writes 100000 as 1e+05, and uses this form only where it is exact. */
   private static final Pattern R_INTEGER = Pattern.compile("\\d(\\.\\d{1,9})?e\\+(0\\d|1[0-4])");
 
+  /** Shorter numbers can be codes with a fraction, as ICD-9's 250.00 and OPS's 5820.00 are. */
+  private static final Pattern EXPORTED_INTEGER =
+      Pattern.compile("\\d{4}\\.0|\\d{5,}\\.0+|[1-9]\\d{0,2}((\\.\\d{3}){2,}|(,\\d{3})+)");
+
   private Ids() {}
+
+  /** Removes the zero fraction or the digit groups that an export has added to a numeric code. */
+  static String parseSourceCode(String text) {
+    return (text.indexOf('.') >= 0 || text.indexOf(',') >= 0)
+            && EXPORTED_INTEGER.matcher(text).matches()
+        ? text.replaceAll("(?<=\\d{4})\\.0+$|[.,]", "")
+        : text;
+  }
 
   /**
    * Parses the id of a row or a person, which some databases keep as text.
@@ -55,8 +67,8 @@ final class Ids {
     Long id = text.isEmpty() ? Long.valueOf(0) : Longs.tryParse(text);
     if (id == null || id < 0) {
       String column = cursor.getHeader().get(index);
-      id = Longs.tryParse(NumericText.normalizeInteger(parseKey(text, column)));
-      if (id == null || id < 0) {
+      id = Longs.tryParse("0" + NumericText.normalizeInteger(parseKey(text, column)));
+      if (id == null) {
         throw new IllegalArgumentException(column + ": expected a concept id, such as 201826");
       }
     }

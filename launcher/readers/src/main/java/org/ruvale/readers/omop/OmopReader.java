@@ -161,8 +161,15 @@ public record OmopReader(
                     .formatted(table.getName(), table.getKeyColumn()));
       }
       try {
-        String identity =
-            persons.getIdentity(Ids.parseKey(cursor.getCell(personIndex), "person_id"));
+        String personId = Ids.parseKey(cursor.getCell(personIndex), "person_id");
+        // An extract of some persons often keeps all periods, which have no clinical content.
+        if (table == EventTable.OBSERVATION_PERIOD && !persons.containsPerson(personId)) {
+          context
+              .notes()
+              .countRow("observation periods that are left out, as person lacks their person_id");
+          continue;
+        }
+        String identity = persons.getIdentity(personId);
         ClinicalCells cells = converter.convertRow(key);
         writer.writeRecord(cursor.getPosition(), recordId, identity, cells);
       } catch (IllegalArgumentException e) {

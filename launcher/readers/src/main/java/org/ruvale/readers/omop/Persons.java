@@ -55,6 +55,10 @@ final class Persons implements AutoCloseable {
     return identityColumns;
   }
 
+  boolean containsPerson(String personId) {
+    return identities.findValue(personId) != null;
+  }
+
   Source getIdentitySource() {
     return identitySource;
   }

@@ -75,7 +75,7 @@ class FhirReaderTest {
   }
 
   private ConvertedRecords convertExport() throws IOException {
-    return convertExport(new FhirReader(directory, List.of(), false));
+    return convertExport(new FhirReader(directory, List.of(), null, false));
   }
 
   @Test
@@ -319,13 +319,40 @@ class FhirReaderTest {
     String[] columns = {"patient_id", "sex", "family_name"};
 
     assertThat(
-            convertExport(new FhirReader(increment, List.of(), false))
+            convertExport(new FhirReader(increment, List.of(), null, false))
                 .formatCells("fhir/Procedure/1", columns))
         .isEqualTo("p1;;");
     ConvertedRecords completed =
-        convertExport(new FhirReader(increment, List.of(directory), false));
+        convertExport(new FhirReader(increment, List.of(directory), null, false));
     assertThat(completed.formatCells("fhir/Procedure/1", columns)).isEqualTo("p1;female;Varga");
     assertThat(completed.records()).hasSize(1);
+  }
+
+  @Test
+  void patientIdComesFromTheChosenIdentifier() throws IOException {
+    writeFile(
+        "Procedure.ndjson",
+        formatResource("Procedure", "1", SUBJECT),
+        formatResource("Procedure", "2", SUBJECT.replace("p1", "p2")),
+        formatResource("Procedure", "3", SUBJECT.replace("p1", "p3")),
+        "{'resourceType':'Bundle','entry':[{'request':{'method':'DELETE','url':'Patient/p1'}},"
+            + "{'request':{'method':'DELETE','url':'Patient/p3'}}]}");
+
+    ConvertedRecords actual = convertExport(new FhirReader(directory, List.of(), "urn:mrn", false));
+
+    assertThat(actual.formatCells("fhir/Procedure/1", "patient_id")).isEqualTo("M 1");
+    assertThat(actual.formatCells("fhir/Patient/p1", "deleted", "patient_id"))
+        .isEqualTo("true;M 1");
+    for (String name : List.of("Procedure/2", "Patient/p2")) {
+      assertThat(actual.formatCells("fhir/" + name, "error")).contains("--patient-identifier");
+    }
+    for (String name : List.of("Procedure/3", "Patient/p3")) {
+      assertThat(actual.formatCells("fhir/" + name, "error")).contains("--references");
+    }
+    assertThat(
+            convertExport(new FhirReader(directory, List.of(), "urn:family", false))
+                .formatCells("fhir/Patient/p1", "deleted", "patient_id"))
+        .isEqualTo("true;");
   }
 
   @Test
@@ -334,13 +361,13 @@ class FhirReaderTest {
         "{'request':'https://example.org/$export%s','output':[{'type':'Patient','count':%d}]}";
 
     writeFile("manifest.json", manifest.formatted("", 2));
-    assertThat(convertExport(new FhirReader(directory, List.of(), true)).prefixes())
+    assertThat(convertExport(new FhirReader(directory, List.of(), null, true)).prefixes())
         .containsExactly("fhir/Patient/");
     writeFile("manifest.json", manifest.formatted("", 3));
     assertThatThrownBy(this::convertExport)
         .hasMessageContaining("at least 3 resources of type Patient");
     writeFile("manifest.json", manifest.formatted("?_since=2024-01-01", 2));
-    assertThatThrownBy(() -> convertExport(new FhirReader(directory, List.of(), true)))
+    assertThatThrownBy(() -> convertExport(new FhirReader(directory, List.of(), null, true)))
         .hasMessageContaining("_since");
   }
 
@@ -382,6 +409,7 @@ class FhirReaderTest {
           {'resourceType':'Procedure','id':'2' => truncated
           {'resourceType':'Device','name':Varga} => not JSON
           ['Varga'] => one JSON object
+          {'resourceType':'PROCEDURE','id':'2'} => no valid resourceType
           {'name':'Varga'} => no valid resourceType
           {'resourceType':'Procedure'} => no id
           {'resourceType':'Bundle','entry':[{'resource':{}}]} => no DELETE

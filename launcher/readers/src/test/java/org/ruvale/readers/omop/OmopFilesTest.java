@@ -193,6 +193,11 @@ class OmopFilesTest {
             .get("visit_occurrence")
             .replace("12,100000,0,2024-03-01,,", "12.0,1e+05,NA,2024-03-01T00:00:00Z,NA,")
             .replace(",262,", ",262.0,"));
+    writeTable(
+        "procedure_occurrence",
+        TestCdm.TABLES.get("procedure_occurrence").replace("27447", "27447.00"));
+    writeTable(
+        "condition_occurrence", TestCdm.TABLES.get("condition_occurrence").replace(",0,", ",0.0,"));
     // Athena's tabs, between which a quote is text.
     Files.delete(directory.resolve("concept.csv"));
     writeTable(
@@ -221,6 +226,17 @@ class OmopFilesTest {
     Files.delete(directory.resolve("measurement.csv"));
 
     assertThat(convertTables(directory).records()).isEqualTo(expected);
+  }
+
+  @Test
+  void periodOfAnAbsentPersonIsLeftOut() throws IOException {
+    appendRows("observation_period", "61,9,2020-01-01,2020-12-31\n");
+
+    ConvertedRecords actual = convertTables(directory);
+
+    assertThat(actual.records()).hasSize(17);
+    assertThat(actual.notes())
+        .anyMatch(note -> note.matches("observation periods that are left out.*: 1"));
   }
 
   @Test

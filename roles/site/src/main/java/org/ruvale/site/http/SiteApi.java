@@ -81,6 +81,7 @@ public record SiteApi(
           "snapshot",
           "snapshot_prefix",
           "max_withdrawals",
+          "resolve_patients",
           "replace_lost_batch",
           "date_format",
           "charset",
@@ -139,7 +140,10 @@ public record SiteApi(
     RejectedRows rejects = parseFlag(parameters, "reject_rows") ? new RejectedRows() : null;
     var options =
         new UploadOptions(
-            parseFormat(parameters, defaultFormat), rejects, parseSnapshot(parameters));
+            parseFormat(parameters, defaultFormat),
+            rejects,
+            parseSnapshot(parameters),
+            parameters.getValue("resolve_patients"));
     String idempotencyKey = parseIdempotencyKey(request);
     ConnectionLimit.exemptConnection(request);
     InputStream body = request.bodyInputStream();

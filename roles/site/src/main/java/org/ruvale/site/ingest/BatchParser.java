@@ -78,7 +78,9 @@ final class BatchParser {
         statistics.selectColumns(schema.dictionary()),
         header.getFileColumn(Header.RECORD_ID),
         sortedRows,
-        quality.withNotes(FrequentIdentifiers.listNotes(sortedRows, schema)),
+        quality.withNotes(
+            FrequentIdentifiers.listNotes(
+                sortedRows, schema, statistics.hasEvents(schema.dictionary()))),
         0);
   }
 
@@ -86,11 +88,11 @@ final class BatchParser {
   private RowGroupEncoder.Result encodeRows(
       PackedRows rows, Supplier<RowGroupEncoder> createEncoder) {
     PackedRows remainingRows = rows;
-    RowGroupEncoder.Result result = createEncoder.get().encodeRows(rows);
+    RowGroupEncoder.Result result = createEncoder.get().encodeRows(rows, source);
     while (rejectedRows != null && result.statistics().hasErrors()) {
       remainingRows =
           rejectedRows.removeInvalidRows(remainingRows, result.statistics().listErrors());
-      result = createEncoder.get().encodeRows(remainingRows);
+      result = createEncoder.get().encodeRows(remainingRows, source);
     }
     return result;
   }

@@ -101,7 +101,12 @@ final class BatchStatistics {
 
   /** Returns {@code dictionary} with the event types and optional columns that the rows use. */
   DataDictionary selectColumns(DataDictionary dictionary) {
-    int levelCount = dictionary.findColumn(DataDictionary.RECORD_TYPE).orElseThrow().countLevels();
-    return dictionary.selectUsedColumns(maxRecordType >= levelCount, columnsWithValues);
+    return dictionary.selectUsedColumns(hasEvents(dictionary), columnsWithValues);
+  }
+
+  /** Returns whether a row has one of {@link DataDictionary#EVENT_TYPES}. */
+  boolean hasEvents(DataDictionary dictionary) {
+    return maxRecordType
+        >= dictionary.findColumn(DataDictionary.RECORD_TYPE).orElseThrow().countLevels();
   }
 }

@@ -40,6 +40,9 @@ final class FrequentIdentifiers {
   private final SortedRows rows;
   private final int identifierCount;
 
+  /** One patient can have thousands of measurements, so their number alone shows nothing. */
+  private final boolean hasEvents;
+
   /**
    * An identifier whose rows are grouped.
    *
@@ -53,13 +56,14 @@ final class FrequentIdentifiers {
   /** The rows with one hash, and how many different values of the other identifier they have. */
   private record Group(int hash, int rowCount, int distinctCount) {}
 
-  private FrequentIdentifiers(SortedRows rows, List<String> identifiers) {
+  private FrequentIdentifiers(SortedRows rows, List<String> identifiers, boolean hasEvents) {
+    this.hasEvents = hasEvents;
     identifierCount = identifiers.size();
     this.rows = rows;
   }
 
-  static List<String> listNotes(SortedRows rows, RecordSchema schema) {
-    return new FrequentIdentifiers(rows, schema.listIdentifiers()).listNotes();
+  static List<String> listNotes(SortedRows rows, RecordSchema schema, boolean hasEvents) {
+    return new FrequentIdentifiers(rows, schema.listIdentifiers(), hasEvents).listNotes();
   }
 
   private List<String> listNotes() {
@@ -147,7 +151,7 @@ final class FrequentIdentifiers {
       }
       int rowCount = end - start;
       boolean isFrequent =
-          rowCount >= MIN_ROW_COUNT
+          (rowCount >= MIN_ROW_COUNT && (!hasEvents || distinctCount >= MIN_DISTINCT_COUNT))
               || distinctCount
                   >= Math.max(MIN_DISTINCT_COUNT, rowCount * grouping.minDistinctShare());
       if (isFrequent && pairs[start] >> 32 != MISSING) {

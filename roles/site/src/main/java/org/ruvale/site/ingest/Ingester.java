@@ -79,7 +79,12 @@ public final class Ingester {
     history = new UploadHistory(replica, changeFinder);
     committer = new BatchCommitter(replica, index, changeFinder, history, peerCheck);
     lostBatches = new LostBatches(replica, changeFinder, history, peerCheck);
-    reader = new UploadReader(environment);
+    reader =
+        new UploadReader(
+            environment,
+            () ->
+                new PatientResolver.History(
+                    log, index, replica.catchUpWithLog(), optOuts.getList()::excludesPatient));
   }
 
   /** Reads new stored rows into the indexes that uploads need. One thread calls this in a loop. */

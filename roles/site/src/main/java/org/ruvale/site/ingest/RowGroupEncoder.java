@@ -28,6 +28,7 @@ import org.ruvale.site.input.InputError;
 import org.ruvale.site.input.NullMarkers;
 import org.ruvale.site.input.NumericText;
 import org.ruvale.site.input.Row;
+import org.ruvale.site.input.RowSource;
 import org.ruvale.site.input.RowSource.CellType;
 import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.segment.CellBuffer;
@@ -160,10 +161,13 @@ final class RowGroupEncoder {
     return index < 0 ? CellType.TEXT : cellTypes.get(index);
   }
 
-  Result encodeRows(PackedRows rows) {
+  Result encodeRows(PackedRows rows, RowSource source) {
     for (int index = 0; index < rows.getRowCount(); index++) {
       Row row = rows.getRow(index);
-      if (checkCells(row)) {
+      InputError error = source.findError(row);
+      if (error != null) {
+        statistics.addError(error);
+      } else if (checkCells(row)) {
         encodeRow(row);
       }
     }

@@ -9,9 +9,19 @@ import org.ruvale.site.input.InputFormat;
  *
  * @param rejectedRows collects the invalid rows; without it, one rejects the file
  * @param snapshot if the file has all the site's records, so that the others are withdrawn
+ * @param patientPrefix the start of the record ids that a {@link PatientResolver} reads; null for
+ *     none
  */
 public record UploadOptions(
-    InputFormat format, @Nullable RejectedRows rejectedRows, @Nullable Snapshot snapshot) {
+    InputFormat format,
+    @Nullable RejectedRows rejectedRows,
+    @Nullable Snapshot snapshot,
+    @Nullable String patientPrefix) {
+  UploadOptions(
+      InputFormat format, @Nullable RejectedRows rejectedRows, @Nullable Snapshot snapshot) {
+    this(format, rejectedRows, snapshot, null);
+  }
+
   /**
    * The scope of a snapshot.
    *
@@ -26,6 +36,8 @@ public record UploadOptions(
 
   /** Returns a stable text of the options that change the effect of given bytes. */
   String formatOptions() {
-    return format.formatOptions() + (snapshot == null ? "" : "\nsnapshot " + snapshot.prefixes());
+    return format.formatOptions()
+        + (snapshot == null ? "" : "\nsnapshot " + snapshot.prefixes())
+        + (patientPrefix == null ? "" : "\npatients " + patientPrefix);
   }
 }

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.zip.ZipException;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.TeeInputStream;
@@ -34,6 +35,7 @@ final class UploadReader {
   private static final int MAX_CONCURRENT_PARSERS = 4;
 
   private final Ingester.Environment environment;
+  private final Supplier<PatientResolver.History> history;
   private final Semaphore parsers = new Semaphore(MAX_CONCURRENT_PARSERS, true);
 
   /**
@@ -64,7 +66,8 @@ final class UploadReader {
     }
   }
 
-  UploadReader(Ingester.Environment environment) {
+  UploadReader(Ingester.Environment environment, Supplier<PatientResolver.History> history) {
+    this.history = history;
     this.environment = environment;
   }
 
@@ -94,6 +97,22 @@ final class UploadReader {
     }
   }
 
+  /** Reads {@code file} in a pass of its own if the options ask to resolve patients. */
+  private RowSource resolvePatients(Path file, RowSource source, UploadOptions options)
+      throws IOException {
+    String prefix = options.patientPrefix();
+    if (prefix == null) {
+      return source;
+    }
+    try (InputStream input = Files.newInputStream(file);
+        RowSource firstPass =
+            RowSource.open(
+                input, options.format(), content -> content, environment.spoolDirectory())) {
+      return new PatientResolver(firstPass, environment.schema().get(), options.format())
+          .resolveRows(source, history.get(), prefix);
+    }
+  }
+
   private Upload parseFile(Path file, UploadOptions options) throws IOException {
     InputFormat format = options.format();
     RejectedRows rejectedRows = options.rejectedRows();
@@ -109,7 +128,7 @@ final class UploadReader {
                 content -> new TeeInputStream(content, Funnels.asOutputStream(hasher)),
                 environment.spoolDirectory())) {
       ParsedBatch batch =
-          new BatchParser(source, rows, rejectedRows)
+          new BatchParser(resolvePatients(file, source, options), rows, rejectedRows)
               .parseBatch(
                   environment.schema().get(),
                   format,

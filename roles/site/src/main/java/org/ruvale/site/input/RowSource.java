@@ -47,6 +47,13 @@ public interface RowSource extends Closeable {
   /** Returns the next row that is not blank, or null at the end. */
   @Nullable Row readRow() throws IOException;
 
+  /**
+   * Returns why one of this source's rows is invalid, apart from its cells' values. Thread-safe.
+   */
+  default @Nullable InputError findError(Row row) {
+    return null;
+  }
+
   /** Returns what the uploader should know about how the file was read. */
   List<String> getNotes();
 

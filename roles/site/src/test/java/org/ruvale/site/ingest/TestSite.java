@@ -50,6 +50,7 @@ public final class TestSite {
   final RecordIndex index;
   final StoredRowIndexer indexer;
   RejectedRows rejectedRows;
+  String patientPrefix;
   boolean recordsLiveRowDigests = true;
   List<Long> deferredSequences = List.of();
   UploadOptions.Snapshot snapshot;
@@ -87,7 +88,10 @@ public final class TestSite {
     var environment =
         new Ingester.Environment(
             name, () -> null, Clock.systemUTC(), () -> SCHEMA, secrets, store, segmentDirectory, 3);
-    reader = new UploadReader(environment);
+    reader =
+        new UploadReader(
+            environment,
+            () -> new PatientResolver.History(log, index, log.getRowCount(), "opted-out"::equals));
     impliedWithdrawals = new ImpliedWithdrawals(environment, log, index, birthDates);
     optOuts = new OptOutList(secrets.patientKeys(), List.of());
   }
@@ -110,7 +114,8 @@ public final class TestSite {
   BatchSummary ingestStream(InputStream body, InputFormat format)
       throws IOException, InterruptedException {
     try (UploadReader.Upload upload =
-            reader.readUpload(body, new UploadOptions(format, rejectedRows, snapshot));
+            reader.readUpload(
+                body, new UploadOptions(format, rejectedRows, snapshot, patientPrefix));
         var completed = impliedWithdrawals.completeBatch(upload, optOuts, log.getRowCount())) {
       completed
           .refusal()
