@@ -62,6 +62,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Tag("cluster")
 class StandbySharesTest {
   private static final int QUERY_COUNT = Integer.getInteger("ruvale.queries", 24);
+  private static final int OPERATOR_COUNT = 4;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String STANDBY_SITE = "hospital-01";
   private static final String OTHER_SITE = "hospital-02";
@@ -82,7 +83,7 @@ class StandbySharesTest {
                 .setNodeCount(Role.GATEWAY, 1)
                 .setNodeCount(Role.SITE, 3)
                 .setNodeCount(Role.AGGREGATOR, 3)
-                .setAggregatorOperatorCount(4)
+                .setAggregatorOperatorCount(OPERATOR_COUNT)
                 .setDictionary(EdgeCaseData.DICTIONARY)
                 .enableStandbyShares(STANDBY_SITE));
     local = checked.cluster.local;
@@ -185,23 +186,42 @@ class StandbySharesTest {
   }
 
   @Test
-  @Order(1)
-  void eachChunkIsStoredAtTwoWorkersOfEachOperatorAndEvaluatedOnce() throws Exception {
-    for (int operator = 0; operator < 4; operator++) {
-      long rowCount = 0;
-      for (NodeProcess worker : listWorkers(operator)) {
-        rowCount += readDetail(worker, "standby_rows").path(STANDBY_SITE).asLong();
-      }
-      assertThat(rowCount).isEqualTo(2 * readDurableRowCount(STANDBY_SITE));
-    }
+  @Order(2)
+  void eachChunkHasTwoHomesInEachOperatorAlsoAfterATripleLeavesAndReturns() throws Exception {
+    assertThat(hasTwoCopiesOfEachChunk()).isTrue();
+    killNodes(listNodes(STANDBY_SITE));
+    List<NodeProcess> triple =
+        IntStream.range(0, OPERATOR_COUNT).mapToObj(x -> listHomesOfFirstChunk(x).getFirst()).toList();
+    List<String> names = triple.stream().map(x -> x.getDescriptor().name()).toList();
+    killNodes(triple);
+    Path file = local.getDirectory().resolve(Profiles.NETWORK_FILE);
+    ObjectNode network = ConfigFiles.parseTree(Files.readString(file)).asObject();
+    long version = network.path("version").asLong();
+    ObjectNode smaller = network.deepCopy().put("version", version + 1);
+    smaller.withArrayProperty("nodes").removeIf(x -> names.contains(x.path("name").asString()));
+
+    ConfigFiles.write(file, smaller);
+    local = LocalCluster.open(local.getDirectory());
+    waitUntil("the chunks have moved", TIMEOUT, StandbySharesTest::hasTwoCopiesOfEachChunk);
+
+    ConfigFiles.write(file, network.put("version", version + 2));
+    local = LocalCluster.open(local.getDirectory());
+    local.start(triple, TIMEOUT, _ -> {});
+    waitUntil("the third copies are deleted", TIMEOUT, StandbySharesTest::hasTwoCopiesOfEachChunk);
+  }
+
+  @Test
+  void eachChunkIsEvaluatedOnceInAnAttempt() throws Exception {
     killNodes(listNodes(STANDBY_SITE));
     checkNewQuery();
     double chunkCount = countEvaluatedChunks();
+    double failureCount = countFailedAttempts();
 
     checkNewQuery();
 
     // Three parties count each of the two chunks.
-    assertThat(countEvaluatedChunks() - chunkCount).isEqualTo(3 * 2);
+    double attemptCount = 1 + countFailedAttempts() - failureCount;
+    assertThat(countEvaluatedChunks() - chunkCount).isBetween(3.0 * 2, 3 * 2 * attemptCount);
   }
 
   @Test
@@ -352,7 +372,7 @@ class StandbySharesTest {
   }
 
   @Test
-  @Order(2)
+  @Order(1)
   void noNodeSendsAnOperatorTheShareThatItLacks() {
     var request =
         StandbyChunkRequest.newBuilder()
@@ -409,6 +429,23 @@ class StandbySharesTest {
 
   private static JsonNode readDetail(NodeProcess node, String name) throws InterruptedException {
     return ConfigFiles.convertToTree(requireNonNull(NodeState.fetch(node).details())).path(name);
+  }
+
+  private static boolean hasTwoCopiesOfEachChunk() throws InterruptedException {
+    for (int operator = 0; operator < OPERATOR_COUNT; operator++) {
+      long rowCount = 0;
+      for (NodeProcess worker : listWorkers(operator)) {
+        rowCount += readDetail(worker, "standby_rows").path(STANDBY_SITE).asLong(0);
+      }
+      if (rowCount != 2 * readDurableRowCount(STANDBY_SITE)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static double countFailedAttempts() throws Exception {
+    return checked.cluster.sumMetric(Role.GATEWAY, "ruvale_gateway_failed_attempts");
   }
 
   private static double countEvaluatedChunks() throws Exception {

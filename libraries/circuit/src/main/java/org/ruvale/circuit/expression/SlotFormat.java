@@ -209,7 +209,7 @@ public record SlotFormat(int codeLength, int spellingLength, boolean hasMarkers)
   /** Tests a number of two digits against a set. Without a number, no high digit matches. */
   private static Bit matchDigitPairs(
       long numbers, int base, IntFunction<Bit> highDigits, IntFunction<Bit> lowDigits) {
-    long allDigits = (1 << base) - 1;
+    long allDigits = (1L << base) - 1;
     Map<Long, Long> highDigitsByLowDigits = new LinkedHashMap<>();
     for (int high = 0; high < base; high++) {
       highDigitsByLowDigits.merge(numbers >> (high * base) & allDigits, 1L << high, Long::sum);

@@ -91,7 +91,9 @@ final class SiteShares implements AutoCloseable {
 
   /** Returns the stored versions that have the rows of {@code chunk}, the newest first. */
   List<ChunkFile> listVersions(SiteChunk chunk) {
-    usedAtNanos.put(chunk.chunkIndex(), System.nanoTime());
+    if (!isHome(new ChunkVersion(chunk.chunkIndex(), chunk.rowCount()), HOME_COUNT)) {
+      usedAtNanos.put(chunk.chunkIndex(), System.nanoTime());
+    }
     return files.keySet().stream()
         .filter(x -> x.chunkIndex() == chunk.chunkIndex() && x.rowCount() >= chunk.rowCount())
         .sorted(Comparator.comparingInt(ChunkVersion::rowCount).reversed())
