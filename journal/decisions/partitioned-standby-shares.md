@@ -52,3 +52,37 @@ The shares grow by 26%, which works against the goal of fewer bytes a row. The p
 
 A paused site took 1 to 4 s to count as failed, and its replicas were probed one after the other. With standby shares a false alarm refuses nothing,
 so all replicas are probed at once, with a least timeout of 0.4 s. It still grows with a replica's recent delays.
+
+## Measurements
+
+Bits that a party sends for one row, for the narrow columns of 30 generated queries of each class, as the circuit compiler counts them:
+
+| class | without markers | with markers | with all matches cached |
+|---|---|---|---|
+| `cohort_count` | 832 | 353 | 58 |
+| `cohort_rate` | 836 | 362 | 64 |
+| `cohort_quantiles` | 877 | 422 | 148 |
+| `cohort_regression` | 1,990 | 902 | 61 |
+
+A small cluster: 1.4M records at 5 sites, four triples with `shard_count=4` and heaps of 1 GB. Three sites with 86% of the rows had `standby_always`, and a fourth had standby shares.
+The standard mix ran from cold caches. This is one run of each version, on a machine that was overloaded with other work, so trust the bytes and not the seconds. All 99 answers of each run were right.
+
+| | before (`314982e3`) | after |
+|---|---|---|
+| first 40 queries: MB that an operator sends for one; the largest | 218; 1,770 | 43; 184 |
+| the same: core-s of all nodes; rounds of the leases | 10.1; 141 | 8.1; 128 |
+| next 20 queries: MB; core-s | 241; 7.5 | 26; 3.1 |
+| the fourth site paused at 1 query/s: MB; the slowest of 24 queries | 340; 6.5 s | 35; 0.81 s, of which 0.57 s were detection |
+| standby shares on a worker's disk | 308 MB each | 115 to 271 MB |
+| chunks that the sites served | 264 | 66 |
+| the load: core-s of the sites; of the workers | 230; 119 | 220; 122 |
+
+In the first phase of the old version, four nodes did not answer the benchmark's request for metrics, so its figures are low. By the counts above the markers gain 2.3 times, which leaves 2 to 4 times for the single evaluation.
+The rounds of a home's session are not traced, and neither were those of the old evaluation.
+
+## What stands in the way
+
+The goal is a p99 within twice the usual with three sites down. It was not measured at full size, and the bytes speak against it on slow links.
+The rest of a query sent about 35 bits for each row of the network. The standby circuit sent 232 bits for each offline row in the first 40 queries, and about 140 in the next 20.
+With a third of the rows offline, that is 3.2 and 2.3 times the usual bytes. A query has about five code sets of 50 to 100 bits each, and 60 bits of date comparisons.
+Markers for the whole first character would save another 24 bits for each set, for a quarter more storage. Only fewer slots would gain more.
