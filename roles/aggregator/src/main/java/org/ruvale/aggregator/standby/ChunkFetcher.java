@@ -1,5 +1,8 @@
 package org.ruvale.aggregator.standby;
 
+import java.util.concurrent.Semaphore;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -31,29 +34,53 @@ import org.ruvale.wire.StandbyShare;
 /**
  * Obtains this operator's shares of a chunk: from another worker of the operator, from the site, or
  * from two other operators. So the shares survive even an operator's last disk.
+ *
+ * @param memory has a permit for each chunk that the worker may hold in memory, for all sites
  */
-record ChunkFetcher(NodeContext context, String site, StandbyLayout layout) {
+record ChunkFetcher(NodeContext context, String site, StandbyLayout layout, Semaphore memory) {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration BUSY_DELAY = Duration.ofMillis(100);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
 
-  /** Returns the sharing, after it has tried the nodes in {@code failedSources} last. */
-  StandbyChunk fetchChunk(ChunkVersion version, Set<NodeDescriptor> failedSources)
-      throws IOException {
+  /** Makes a chunk durable. */
+  interface ChunkWriter {
+    void writeChunk(StandbyChunk chunk) throws IOException;
+  }
+
+  /** Passes the shares to {@code writer}. The nodes in {@code failedSources} are tried last. */
+  void fetchChunk(ChunkVersion version, Set<NodeDescriptor> failedSources, ChunkWriter writer)
+      throws IOException, InterruptedException {
     Map<ByteString, Map<Integer, StandbyShare>> sharesByChunkId = new HashMap<>();
     List<String> errors = new ArrayList<>();
-    for (NodeDescriptor source : listSources(version, failedSources)) {
+    Deque<NodeDescriptor> sources = new ArrayDeque<>(listSources(version, failedSources));
+    while (!sources.isEmpty()) {
+      NodeDescriptor source = sources.removeFirst();
       try {
-        StandbyChunk chunk = readChunk(source, createRequest(version));
-        failedSources.remove(source);
-        var shares = sharesByChunkId.computeIfAbsent(chunk.getChunkId(), _ -> new TreeMap<>());
-        chunk.getSharesList().forEach(share -> shares.put(share.getShareIndex(), share));
-        if (shares.size() == layout.getShareCount() - 1) {
-          return chunk.toBuilder().clearShares().addAllShares(shares.values()).build();
+        // No permit is held meanwhile, so that a node that is down delays no other site's chunks.
+        probeNode(source);
+        memory.acquire();
+        try {
+          StandbyChunk chunk = readChunk(source, createRequest(version));
+          failedSources.remove(source);
+          var shares = sharesByChunkId.computeIfAbsent(chunk.getChunkId(), _ -> new TreeMap<>());
+          chunk.getSharesList().forEach(share -> shares.put(share.getShareIndex(), share));
+          if (shares.size() == layout.getShareCount() - 1) {
+            writer.writeChunk(chunk.toBuilder().clearShares().addAllShares(shares.values()).build());
+            return;
+          }
+        } finally {
+          memory.release();
         }
       } catch (StatusRuntimeException e) {
-        errors.add(source.name() + ": " + e.getStatus().getCode());
-        if (e.getStatus().getCode() != Status.Code.NOT_FOUND) {
-          failedSources.add(source);
+        Status.Code code = e.getStatus().getCode();
+        if (code == Status.Code.ABORTED) {
+          Thread.sleep(BUSY_DELAY);
+          sources.addFirst(source);
+        } else {
+          errors.add(source.name() + ": " + code);
+          if (code != Status.Code.NOT_FOUND) {
+            failedSources.add(source);
+          }
         }
       }
     }
@@ -69,6 +96,7 @@ record ChunkFetcher(NodeContext context, String site, StandbyLayout layout) {
   /** Returns whether {@code worker} answers that it has stored {@code version}. */
   boolean hasChunk(NodeDescriptor worker, ChunkVersion version) {
     try {
+      probeNode(worker);
       var _ = readChunk(worker, createRequest(version).toBuilder().setIdOnly(true).build());
       return true;
     } catch (StatusRuntimeException e) {
@@ -107,14 +135,17 @@ record ChunkFetcher(NodeContext context, String site, StandbyLayout layout) {
         .build();
   }
 
+  /** A paused node would otherwise take the whole {@link #READ_TIMEOUT}. */
+  private void probeNode(NodeDescriptor node) {
+    var _ =
+        NodeServiceGrpc.newBlockingStub(context.channels().getChannel(node))
+            .withDeadlineAfter(PROBE_TIMEOUT)
+            .getStatus(NodeStatusRequest.getDefaultInstance());
+  }
+
   private StandbyChunk readChunk(NodeDescriptor source, StandbyChunkRequest request) {
-    var channel = context.channels().getChannel(source);
-    // A paused node would otherwise take the whole READ_TIMEOUT.
-    NodeServiceGrpc.newBlockingStub(channel)
-        .withDeadlineAfter(PROBE_TIMEOUT)
-        .getStatus(NodeStatusRequest.getDefaultInstance());
     StandbyChunk chunk =
-        StandbyChunkServiceGrpc.newBlockingStub(channel)
+        StandbyChunkServiceGrpc.newBlockingStub(context.channels().getChannel(source))
             .withDeadlineAfter(READ_TIMEOUT)
             .readChunk(request);
     if (!chunk.getSharesList().stream().allMatch(share -> isValid(share, request))) {

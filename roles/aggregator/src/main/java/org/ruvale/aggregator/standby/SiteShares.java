@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.standby;
 
+import java.util.concurrent.CancellationException;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -213,10 +214,15 @@ final class SiteShares implements AutoCloseable {
 
   private void storeChunk(ChunkVersion version) {
     try {
-      var chunk = fetcher.fetchChunk(version, failedSources);
-      files.put(version, ChunkFile.writeFile(store, getFileName(version), version, chunk));
+      fetcher.fetchChunk(
+          version,
+          failedSources,
+          chunk -> files.put(version, ChunkFile.writeFile(store, getFileName(version), version, chunk)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("the layout's shares are closed");
     }
   }
 

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.standby;
 
+import java.util.concurrent.Semaphore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -34,6 +35,10 @@ public final class StandbyStore implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StandbyStore.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
+  /** A chunk takes about 100 MB while it is received, and all sites can send theirs at once. */
+  private static final int MAX_FETCH_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() >> 30, 2, 8);
+
+  private final Semaphore fetchMemory = new Semaphore(MAX_FETCH_COUNT, true);
   private final NodeContext context;
   private final ControlClient control;
   private final FileStore files;
@@ -162,7 +167,7 @@ public final class StandbyStore implements AutoCloseable {
         watermarks.put(
             existing.isPresent()
                 ? existing.get()
-                : new SiteShares(files, new ChunkFetcher(context, site, layout)),
+                : new SiteShares(files, new ChunkFetcher(context, site, layout, fetchMemory)),
             state.getDurable().getRowCount());
       }
     }

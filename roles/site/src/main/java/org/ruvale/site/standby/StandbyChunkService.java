@@ -2,6 +2,10 @@ package org.ruvale.site.standby;
 
 import static org.ruvale.sharing.ColumnSharing.CHUNK_ROWS;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
@@ -20,6 +24,12 @@ import org.ruvale.wire.StandbyChunkServiceGrpc;
 /** Serves standby shares to aggregator workers, only if this replica's own settings opt in. */
 public final class StandbyChunkService extends StandbyChunkServiceGrpc.StandbyChunkServiceImplBase {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A response holds two copies of its chunk until it is sent, and every home asks at once. */
+  private static final int MAX_RESPONSE_COUNT = 3;
+
+  /** Each operator has its own permits, so that a paused one delays no other. */
+  private final Map<String, Semaphore> responsesByOperator = new ConcurrentHashMap<>();
 
   private final NodeContext context;
   private final StandbySettings settings;
@@ -59,6 +69,13 @@ public final class StandbyChunkService extends StandbyChunkServiceGrpc.StandbyCh
     if (!settings.enabled() || !layout.getId().equals(request.getLayoutId())) {
       throw createError(Status.FAILED_PRECONDITION, "The replica has other standby settings");
     }
+    Semaphore responses = responsesByOperator.computeIfAbsent(Caller.get().organization(), _ -> new Semaphore(MAX_RESPONSE_COUNT));
+    if (!responses.tryAcquire()) {
+      throw createError(Status.ABORTED, "The replica is sending other chunks");
+    }
+    // gRPC calls exactly one of the two.
+    ((ServerCallStreamObserver<?>) observer).setOnCloseHandler(responses::release);
+    ((ServerCallStreamObserver<?>) observer).setOnCancelHandler(responses::release);
     auditLog.recordStandbyChunk(Caller.get(), request);
     try {
       observer.onNext(

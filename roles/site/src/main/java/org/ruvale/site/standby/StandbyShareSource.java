@@ -35,7 +35,7 @@ public final class StandbyShareSource {
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumSize(8)
-          .expireAfterWrite(Duration.ofSeconds(5))
+          .expireAfterWrite(Duration.ofSeconds(30))
           .softValues()
           .build();
 
