@@ -191,7 +191,9 @@ class StandbySharesTest {
     assertThat(hasTwoCopiesOfEachChunk()).isTrue();
     killNodes(listNodes(STANDBY_SITE));
     List<NodeProcess> triple =
-        IntStream.range(0, OPERATOR_COUNT).mapToObj(x -> listHomesOfFirstChunk(x).getFirst()).toList();
+        IntStream.range(0, OPERATOR_COUNT)
+            .mapToObj(x -> listHomesOfFirstChunk(x).getFirst())
+            .toList();
     List<String> names = triple.stream().map(x -> x.getDescriptor().name()).toList();
     killNodes(triple);
     Path file = local.getDirectory().resolve(Profiles.NETWORK_FILE);

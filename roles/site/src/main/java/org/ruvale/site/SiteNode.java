@@ -161,7 +161,7 @@ public final class SiteNode implements RoleServer {
                 optOuts,
                 follower,
                 encodings,
-                () -> standby.getActiveLayout().getColumns().isEmpty()),
+                standby::hasOnlyCurrentShares),
             control,
             log);
     var api =

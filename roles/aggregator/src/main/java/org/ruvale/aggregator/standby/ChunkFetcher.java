@@ -1,22 +1,22 @@
 package org.ruvale.aggregator.standby;
 
-import java.util.concurrent.Semaphore;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
 import org.ruvale.aggregator.TaskHomes;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
@@ -65,7 +65,8 @@ record ChunkFetcher(NodeContext context, String site, StandbyLayout layout, Sema
           var shares = sharesByChunkId.computeIfAbsent(chunk.getChunkId(), _ -> new TreeMap<>());
           chunk.getSharesList().forEach(share -> shares.put(share.getShareIndex(), share));
           if (shares.size() == layout.getShareCount() - 1) {
-            writer.writeChunk(chunk.toBuilder().clearShares().addAllShares(shares.values()).build());
+            writer.writeChunk(
+                chunk.toBuilder().clearShares().addAllShares(shares.values()).build());
             return;
           }
         } finally {

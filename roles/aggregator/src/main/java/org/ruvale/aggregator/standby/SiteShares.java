@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.standby;
 
-import java.util.concurrent.CancellationException;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -217,7 +217,8 @@ final class SiteShares implements AutoCloseable {
       fetcher.fetchChunk(
           version,
           failedSources,
-          chunk -> files.put(version, ChunkFile.writeFile(store, getFileName(version), version, chunk)));
+          chunk ->
+              files.put(version, ChunkFile.writeFile(store, getFileName(version), version, chunk)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.standby;
 
-import java.util.concurrent.Semaphore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.NetworkState;
@@ -36,7 +36,8 @@ public final class StandbyStore implements AutoCloseable {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
   /** A chunk takes about 100 MB while it is received, and all sites can send theirs at once. */
-  private static final int MAX_FETCH_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() >> 30, 2, 8);
+  private static final int MAX_FETCH_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 30, 2, 8);
 
   private final Semaphore fetchMemory = new Semaphore(MAX_FETCH_COUNT, true);
   private final NodeContext context;

@@ -2,14 +2,14 @@ package org.ruvale.site.standby;
 
 import static org.ruvale.sharing.ColumnSharing.CHUNK_ROWS;
 
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
-import io.grpc.stub.StreamObserver;
-import java.time.Duration;
 import org.ruvale.node.NodeContext;
 import org.ruvale.rpc.Caller;
 import org.ruvale.sharing.StandbyLayout;
@@ -69,7 +69,9 @@ public final class StandbyChunkService extends StandbyChunkServiceGrpc.StandbyCh
     if (!settings.enabled() || !layout.getId().equals(request.getLayoutId())) {
       throw createError(Status.FAILED_PRECONDITION, "The replica has other standby settings");
     }
-    Semaphore responses = responsesByOperator.computeIfAbsent(Caller.get().organization(), _ -> new Semaphore(MAX_RESPONSE_COUNT));
+    Semaphore responses =
+        responsesByOperator.computeIfAbsent(
+            Caller.get().organization(), _ -> new Semaphore(MAX_RESPONSE_COUNT));
     if (!responses.tryAcquire()) {
       throw createError(Status.ABORTED, "The replica is sending other chunks");
     }

@@ -82,6 +82,20 @@ public final class StandbyPublisher {
         .orElse(0L);
   }
 
+  /**
+   * Returns whether the register names no sharing with a row that this replica has erased. Workers
+   * delete all other sharings within seconds, or before they are ready.
+   */
+  public boolean hasOnlyCurrentShares() {
+    Optional<ColumnStore.Snapshot> snapshot = follower.awaitColumns(0, Duration.ZERO);
+    return snapshot.isPresent()
+        && StandbySites.findState(control.getState(), site)
+            .map(StandbySites::getServingState)
+            .filter(
+                state -> state.getColumns(0).getErasedRowCount() < snapshot.get().erasedRowCount())
+            .isEmpty();
+  }
+
   /** Returns the layout that new rows must fit; it has no columns if the site has not opted in. */
   public StandbyLayout getActiveLayout() {
     return new StandbyLayout(
@@ -132,6 +146,10 @@ public final class StandbyPublisher {
         started = true;
         checkPeersOptOut();
       }
+      if (!layout.getColumns().isEmpty() && lacksErasures(snapshot, state)) {
+        started = true;
+        return;
+      }
       StandbyLayout stored = createLayout(state);
       boolean isChanged = !stored.getId().equals(layout.getId());
       // The shares of release 0.3.0 have only normalized codes, and serve until the next batch.
@@ -158,6 +176,13 @@ public final class StandbyPublisher {
       started = true;
       throw e;
     }
+  }
+
+  /** A replica that lags behind an erasure must not share the erased values again. */
+  private static boolean lacksErasures(ColumnStore.Snapshot snapshot, StandbyState state) {
+    return state.getColumnsCount() > 0
+        && state.getColumns(0).getDiscardedRowCount() == snapshot.discardedRowCount()
+        && state.getColumns(0).getErasedRowCount() > snapshot.erasedRowCount();
   }
 
   /** Keeps the durable shares in use until those of {@code layout} are durable too. */

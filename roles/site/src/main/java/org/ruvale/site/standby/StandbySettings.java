@@ -56,20 +56,32 @@ public record StandbySettings(
 
   /** Returns the clinical and derived columns, never an identifier; none if not enabled. */
   StandbyLayout createLayout(ColumnStore.Snapshot snapshot, NetworkConfig network) {
-    List<Column> columns =
-        enabled() ? ColumnEncoding.listColumns(snapshot.dictionary()) : List.of();
-    var state = StandbyState.newBuilder().addAllOperators(network.getOperators().listActive());
-    columns.stream()
-        // The principal diagnosis is the first slot of the diagnoses.
-        .filter(column -> !column.equals(ColumnEncoding.PRINCIPAL_DIAGNOSIS))
-        .forEach(column -> state.addColumns(describeColumn(column, snapshot.discardedRowCount())));
-    StandbyLayout layout = new StandbyLayout(state.build(), network.aggregatorOperators());
+    StandbyLayout marked = createLayout(snapshot, network, true);
+    // Markers widen the slots, which must not put a site's settings above the limit.
+    StandbyLayout layout =
+        marked.getPlaneCount() <= MAX_PLANE_COUNT ? marked : createLayout(snapshot, network, false);
     checkArgument(
         layout.getPlaneCount() <= MAX_PLANE_COUNT,
         "standby shares would take %s bits a record, above %s; lower standby_code_slots",
         layout.getPlaneCount(),
         MAX_PLANE_COUNT);
     return layout;
+  }
+
+  private StandbyLayout createLayout(
+      ColumnStore.Snapshot snapshot, NetworkConfig network, boolean allowsMarkers) {
+    List<Column> columns =
+        enabled() ? ColumnEncoding.listColumns(snapshot.dictionary()) : List.of();
+    var state = StandbyState.newBuilder().addAllOperators(network.getOperators().listActive());
+    columns.stream()
+        // The principal diagnosis is the first slot of the diagnoses.
+        .filter(column -> !column.equals(ColumnEncoding.PRINCIPAL_DIAGNOSIS))
+        .forEach(column ->
+            state.addColumns(
+                describeColumn(column, allowsMarkers).toBuilder()
+                    .setDiscardedRowCount(snapshot.discardedRowCount())
+                    .setErasedRowCount(snapshot.erasedRowCount())));
+    return new StandbyLayout(state.build(), network.aggregatorOperators());
   }
 
   /** Adds the columns that the shares gain with the first value, whose codes must fit too. */
@@ -79,15 +91,14 @@ public record StandbySettings(
             DataDictionary.OPTIONAL_COLUMNS.stream()
                 .filter(
                     column -> columns.stream().noneMatch(x -> x.getName().equals(column.name())))
-                .map(column -> describeColumn(column, 0)))
+                .map(column -> describeColumn(column, false)))
         .toList();
   }
 
-  private StandbyColumn describeColumn(Column column, long discardedRowCount) {
+  private StandbyColumn describeColumn(Column column, boolean allowsMarkers) {
     StandbyColumn.Builder description =
         StandbyColumn.newBuilder()
             .setName(column.name())
-            .setDiscardedRowCount(discardedRowCount)
             .setDefinition(StandbyLayout.formatDefinition(column));
     if (column.kind() == DataDictionary.Kind.CODES) {
       int defaultSlots =
@@ -100,7 +111,9 @@ public record StandbySettings(
           column.getCodeSystem().keepsSpelling()
               ? codeLength + CodeLimits.MAX_PUNCTUATION_COUNT
               : 0,
-          column.getCodeSystem().isIcd10() && codeLength >= SlotFormat.MAX_MARKED_LENGTH);
+          allowsMarkers
+              && column.getCodeSystem().isIcd10()
+              && codeLength >= SlotFormat.MAX_MARKED_LENGTH);
     }
     return description.setWidth(ColumnEncoding.getRange(column).getWidth()).build();
   }
