@@ -96,6 +96,15 @@ class PapersTest {
         .isCloseTo(Math.log(0.5), within(0.3));
   }
 
+  /** The intervals allow for three correlated stays of each person, which is a factor of 1.73. */
+  @Test
+  void readmissionRanksTheHospitals() throws Exception {
+    Map<String, JsonNode> estimates = checkPaper("readmission", 2.5);
+
+    assertThat(estimates.get("standardized hospital-01").get("estimate").asDouble())
+        .isLessThan(estimates.get("standardized hospital-03").get("estimate").asDouble());
+  }
+
   /**
    * Returns the estimates by name. Both scripts must print them, for half of a budget of 10.
    *
