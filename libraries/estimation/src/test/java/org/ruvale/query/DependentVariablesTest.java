@@ -1,5 +1,7 @@
 package org.ruvale.query;
 
+import org.ruvale.query.expression.Input;
+import org.ruvale.query.plan.Plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.query.TestQueries.COMPILER;
@@ -154,6 +156,23 @@ class DependentVariablesTest {
     assertThatThrownBy(() -> COMPILER.compile(query))
         .isInstanceOf(InvalidQueryException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void cohortSelectsThePersonsWhoHaveTheAnchorOfARequiredVariable() {
+    Plan plan =
+        COMPILER.compile(
+                """
+                variables:
+                  dose: {aggregate: first, value: start_date, where: "has_code(medications, 'C09')"}
+                  years: {aggregate: last, value: age_on(dose)}
+                cohort: years >= 40
+                measure: {type: count}
+                epsilon: 1
+                """).plan();
+
+    var column = (Input.SharedColumn) plan.selection().conditions().getFirst().getInput();
+    assertThat(plan.columns().get(column.index()).text()).contains("has_code medications C09");
   }
 
   @Test

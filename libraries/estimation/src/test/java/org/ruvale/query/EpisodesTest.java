@@ -168,7 +168,7 @@ class EpisodesTest {
         "index: {select: first}, variables: {x: {aggregate: max, value: index.agee}} | did you mean 'age'?",
         "index: {select: first}, variables: {x: {aggregate: max, value: index.birth_date}} | is an identifier",
         "index: {select: first}, variables: {x: {aggregate: max, value: index.}} | expected a column",
-        "variables: {x: {aggregate: max, value: stay.age}} | only index can qualify a column",
+        "variables: {x: {aggregate: max, value: stay.age}} | only index and period can qualify a name",
         "index: {select: first}, cohort: index.age > 1 | {aggregate: index, value: age}",
         "episodes: {stay: {max_gap: 1}}, index: {select: first, from: stay}, variables: {x: {aggregate: count, exclude_index: true}} | needs the same from",
         "episodes: {stay: {max_gap: 1}}, index: {select: first}, variables: {x: {aggregate: index, from: stay, value: age}} | needs the same from",

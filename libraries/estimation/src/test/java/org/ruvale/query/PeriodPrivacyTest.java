@@ -42,6 +42,8 @@ class PeriodPrivacyTest {
         "survival",
         "logistic regression",
         "Poisson regression",
+        "{type: rate, event: died, weight: {inverse_probability: 0.01 * age, treatment: male, max: 5}}",
+        "{type: survival, time: age, event: died, competing_event: event, entry: age - 9, bins: [0, 90]}",
         "{a: {type: rate, event: male}, b: {type: rate, event: died}, c: {type: count}}");
   }
 

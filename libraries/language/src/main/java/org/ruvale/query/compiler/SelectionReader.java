@@ -1,5 +1,7 @@
 package org.ruvale.query.compiler;
 
+import java.util.Set;
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +35,7 @@ record SelectionReader(
     }
     // Beside an index, only a code is likely to exclude many more persons.
     Stream<List<Expression>> implied =
-        listImpliedConditions(filter).stream()
+        listImpliedConditions(filter, new HashSet<>()).stream()
             .filter(condition -> index.isEmpty() || condition.stream().allMatch(x -> hasCode(x)));
     return Stream.concat(
             index.stream().map(x -> List.of(episodes.findSiteCondition(x.filter()))), implied)
@@ -43,14 +45,21 @@ record SelectionReader(
         .toList();
   }
 
-  private List<List<Expression>> listImpliedConditions(Expression root) {
+  /**
+   * A required record's own conditions on variables come first: the variable that anchors a window
+   * is usually rarer than the records in it.
+   */
+  private List<List<Expression>> listImpliedConditions(Expression root, Set<Expression> visitedFilters) {
     List<List<Expression>> conditions = new ArrayList<>();
     for (Expression conjunct : Expressions.splitOperands(Operator.AND, root)) {
       List<Expression> alternatives = listAlternatives(conjunct);
       List<Expression> filters =
           alternatives.stream().flatMap(x -> findRequiredFilter(x).stream()).toList();
       if (filters.size() == alternatives.size()) {
-        conditions.add(filters);
+        if (filters.size() == 1 && visitedFilters.add(filters.getFirst())) {
+          conditions.addAll(listImpliedConditions(filters.getFirst(), visitedFilters));
+        }
+        conditions.add(filters.stream().map(episodes::findSiteCondition).toList());
       }
     }
     return conditions;
@@ -63,7 +72,7 @@ record SelectionReader(
         .toList();
   }
 
-  /** Returns the site condition of a variable without whose records {@code condition} is false. */
+  /** Returns the filter of a variable without whose records {@code condition} is false. */
   private Optional<Expression> findRequiredFilter(Expression condition) {
     for (Expression input : Expression.listInputs(List.of(condition))) {
       if (input.getInput() instanceof Input.VariableValue(int reductionIndex)) {
@@ -71,7 +80,7 @@ record SelectionReader(
         boolean isZeroWithoutRecords =
             reduction.aggregate() == Aggregate.EXISTS || reduction.aggregate() == Aggregate.COUNT;
         if (isZeroWithoutRecords && Expressions.requiresNonZero(condition, input)) {
-          return Optional.of(episodes.findSiteCondition(reduction.filter()));
+          return Optional.of(reduction.filter());
         }
       }
     }
