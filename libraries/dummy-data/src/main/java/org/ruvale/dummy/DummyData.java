@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.expression.ColumnEncoding;
+import org.ruvale.query.expression.ExpressionProgram;
+import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.query.result.ResultBuilder;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.simulation.PlaintextRecord;
@@ -48,6 +50,9 @@ public final class DummyData {
   public static ObjectNode runQuery(CompiledQuery query, QuerySettings settings, long personCount) {
     var population = new Population(personCount, SEED, settings.sites(), chooseProfile(query));
     DataDictionary dictionary = settings.dictionary().withEventTypes();
+    var columns =
+        new ExpressionProgram(
+            query.plan().columns().stream().map(RecordExpression::expression).toList());
     Iterable<List<long[]>> persons =
         FluentIterable.from(IntStream.range(0, population.getChunkCount()).boxed().toList())
             .transformAndConcat(index ->
@@ -60,7 +65,7 @@ public final class DummyData {
                         !x.deleted()
                             && query.plan().sites().contains(settings.sites().get(x.siteIndex())))
                     .sorted(Comparator.comparingInt(SyntheticRecord::siteIndex))
-                    .map(x -> encodeRecord(x, dictionary).evaluateColumns(query.plan()))
+                    .map(x -> columns.evaluateRoots(encodeRecord(x, dictionary)::readInput))
                     .toList());
     long[] output =
         PlaintextRelease.releasePersons(query.plan(), persons, new SplittableRandom(SEED));

@@ -62,6 +62,23 @@ class DummyDataTest {
     }
   }
 
+  @Test
+  void monthlyRatesOfTheManualHaveObservedAdults() throws IOException {
+    String manual = Files.readString(Path.of("../../docs/reference/queries.md"));
+    int start = manual.indexOf("periods: {every: month");
+    String query = manual.substring(start, manual.indexOf("budget_share", start)) + "epsilon: 1e15";
+
+    var cells =
+        DummyData.runQuery(new QueryCompiler(SETTINGS).compile(query), SETTINGS, 5_000)
+            .get("cells");
+
+    assertThat(cells.findValues("count"))
+        .hasSize(36)
+        .allMatch(count -> count.asInt() > 3_000 && count.asInt() < 4_500);
+    assertThat(cells.findValues("rate"))
+        .allMatch(rate -> rate.asDouble() > 0.005 && rate.asDouble() < 0.04);
+  }
+
   /** A suppressed count is 0. */
   private static long countPersons(String condition) {
     String query =

@@ -1,7 +1,5 @@
 package org.ruvale.query;
 
-import org.ruvale.query.expression.Input;
-import org.ruvale.query.plan.Plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.query.TestQueries.COMPILER;
@@ -20,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.query.expression.ColumnEncoding;
+import org.ruvale.query.expression.Input;
+import org.ruvale.query.plan.Plan;
 import tools.jackson.databind.JsonNode;
 
 /** Variables that name variables, index dates and periods, on one person with known answers. */
@@ -161,7 +161,8 @@ class DependentVariablesTest {
   @Test
   void cohortSelectsThePersonsWhoHaveTheAnchorOfARequiredVariable() {
     Plan plan =
-        COMPILER.compile(
+        COMPILER
+            .compile(
                 """
                 variables:
                   dose: {aggregate: first, value: start_date, where: "has_code(medications, 'C09')"}
@@ -169,7 +170,8 @@ class DependentVariablesTest {
                 cohort: years >= 40
                 measure: {type: count}
                 epsilon: 1
-                """).plan();
+                """)
+            .plan();
 
     var column = (Input.SharedColumn) plan.selection().conditions().getFirst().getInput();
     assertThat(plan.columns().get(column.index()).text()).contains("has_code medications C09");

@@ -21,7 +21,8 @@ public record PlaintextRecord(Map<String, Long> values, Map<String, List<String>
         .toArray();
   }
 
-  private long readInput(Input input) {
+  /** Returns the value of an input of a site's expression. */
+  public long readInput(Input input) {
     return switch (input) {
       case Input.ColumnValue(String name) ->
           values.getOrDefault(

@@ -6,12 +6,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.ExpressionInterpreter;
+import org.ruvale.query.expression.ExpressionProgram;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Tabulation;
@@ -30,6 +33,7 @@ public final class PlaintextTally {
   private final PlaintextEpisodes episodes;
   private final int totalCount;
   private final List<Expression> fitColumns;
+  private final Map<Expression, ExpressionProgram> programs = new ConcurrentHashMap<>();
 
   public PlaintextTally(Plan plan) {
     this.plan = plan;
@@ -157,7 +161,8 @@ public final class PlaintextTally {
     }
 
     private long evaluateOnRecord(Expression root, long[] record) {
-      return new ExpressionInterpreter(input -> readInput(input, record)).evaluateExpression(root);
+      return programs.computeIfAbsent(root, _ -> new ExpressionProgram(List.of(root)))
+          .evaluateRoots(input -> readInput(input, record))[0];
     }
   }
 

@@ -1,10 +1,10 @@
 package org.ruvale.query.compiler;
 
-import java.util.Set;
-import java.util.HashSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Expressions;
@@ -49,7 +49,8 @@ record SelectionReader(
    * A required record's own conditions on variables come first: the variable that anchors a window
    * is usually rarer than the records in it.
    */
-  private List<List<Expression>> listImpliedConditions(Expression root, Set<Expression> visitedFilters) {
+  private List<List<Expression>> listImpliedConditions(
+      Expression root, Set<Expression> visitedFilters) {
     List<List<Expression>> conditions = new ArrayList<>();
     for (Expression conjunct : Expressions.splitOperands(Operator.AND, root)) {
       List<Expression> alternatives = listAlternatives(conjunct);

@@ -27,14 +27,18 @@ public final class ExpressionInterpreter {
 
   private long computeValue(Expression node) {
     if (node.getOperator() == Operator.INPUT) {
-      return Math.clamp(
-          inputs.applyAsLong(node.getInput()), node.getRange().min(), node.getRange().max());
+      return readInput(node, inputs);
     }
     long[] x = new long[node.getOperands().size()];
     for (int index = 0; index < x.length; index++) {
       x[index] = evaluateExpression(node.getOperand(index));
     }
     return applyOperator(node, x);
+  }
+
+  static long readInput(Expression node, ToLongFunction<Input> inputs) {
+    return Math.clamp(
+        inputs.applyAsLong(node.getInput()), node.getRange().min(), node.getRange().max());
   }
 
   /** Returns the value of a node that is no input, given its operands' values {@code x}. */

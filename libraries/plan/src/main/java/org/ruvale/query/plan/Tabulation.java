@@ -96,7 +96,11 @@ public record Tabulation(
   }
 
   public static int countCells(List<Factor> factors) {
-    return factors.stream().mapToInt(Factor::levelCount).reduce(1, Math::multiplyExact);
+    int cellCount = 1;
+    for (Factor factor : factors) {
+      cellCount = Math.multiplyExact(cellCount, factor.levelCount);
+    }
+    return cellCount;
   }
 
   /** Returns the levels of each cell, in row-major order. */
