@@ -71,6 +71,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 
 - [The circuits' roofline](decisions/circuit-roofline.md)
 - [A worker's kernels](decisions/worker-kernels.md)
+- [A real worker's profile, and the heaviest queries](decisions/worker-profile.md)
 - [Compaction](decisions/compaction.md)
 - [Fault checks without a second evaluation](decisions/fault-checks.md)
 - [A query's rounds](decisions/query-rounds.md)

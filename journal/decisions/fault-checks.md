@@ -65,3 +65,19 @@ the circuits took 1.64 core-s unchecked, 3.22 with two evaluations, and 2.26 wit
 The shuffle's replay is what stands in the way. The XOR of all lanes is invariant under its permutations and costs almost nothing, but has only as many bits as a lane. A table of three rows would
 miss one random word in eight, and a parity row one in two, so both are weaker than the second evaluation was. That check could serve tables of 32 rows or more, beside the replay for the others.
 [Digests that survive a transposition](worker-kernels.md#the-shuffle) have since replaced that replay.
+
+## A sort's openings
+
+A sort opened its shuffled positions before its replay. Without a fault they are a uniform permutation. After one, a repeated or missing position can show a count of smaller keys.
+
+| option | verdict |
+|---|---|
+| test the sum of a block's positions on shares | It takes the same two rounds, and misses errors that cancel |
+| a replay for each pass | The state between two passes would need digests, and every caller would have to leave its own replay |
+| **the replay runs as a coroutine, and catches up at each opening** | Chosen. A protocol adds one call, and both runs keep their own state. It costs two rounds for each opening, and a thread for each tally with a sort |
+
+The fault injector now follows a party onto that thread, so a persistent fault still repeats in the replay. 960 trials gave no wrong output and no stall; 496 were detected and the others had no effect:
+
+```sh
+-Druvale.faultCount=240 -Druvale.faultSites='(RingProducts|SortedSums|KeySums|RadixPass|BlockShuffle|Ring.*|SortParty|SplitColumn).*'
+```

@@ -35,3 +35,16 @@ from 5.9% to 2.7%, in two runs with different queries.
 
 An independent reading of the sort listed each role's messages and masks, and found no leak. It found that the estimate
 assumes full blocks: a batch of few persons also sorts its sentinels, at most 0.5 MB.
+
+## Squares, passes and the verification of openings
+
+A mean of a window's total cost was the slowest kind of query on separate machines. `CircuitBenchmark`, one query each on 18M persons, MB and rounds:
+
+| change | query | before | after |
+|---|---|---|---|
+| the tally has passes of its own. Its memory had cut the record circuit into as many passes, each with all of its rounds | a mean of 10 bits in 680 groups | 539, 425 | 541, 272 |
+| a sort squares modulo 2^64, for 64 bits instead of about 420; and it [verifies each opening](fault-checks.md#a-sorts-openings), which is 25 of the rounds. Measured together | a mean of 17 bits in 680 groups | 563, 326 | 498, 242 |
+| the window of product sums has 1 MiB instead of 256 KiB | a dense linear regression | 451, 198 | 451, 182 |
+
+These were priced and not built. The count of a group could come from the sentinels' positions instead of a column, which saves about 107 of 870 bits. With up to six groups, masking each
+group's limbs saves about a fifth against the Boolean square. Toggling counters inside blocks of 64 or 128 units would count 2,048 cells for over 800 bits, against the sort's 600.

@@ -47,3 +47,18 @@ JDK 25.0.3 also miscompiles `Long.rotateLeft(words[i], i)` when C2 vectorizes th
 `-XX:-UseSuperWord` avoids it, but many loops need that optimization. The distance must be the loop's index: a constant, an invariant, an array element, two shifts and `Integer.rotateLeft` were right.
 
 A new digest of the shuffle had such a loop, and its check failed at once. No released code has one. The digest now rotates its accumulator by 1, and `ShuffleCompactionTest` runs it until it is compiled.
+
+## Inlining in workers
+
+In the second 125 queries after a start, the compilers took 22% of a worker's time. [One run of the circuits](fixed-costs.md#what-did-not-work) had suggested that the sites' inlining limits cost 9% for good.
+The second and third operator do the same work, so this time they got different options in one cluster of 14M records. Core-s of an operator's two workers, on a machine with a load of 30 to 60:
+
+| | defaults: C2; the rest without collector and C1 | `-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000` |
+|---|---|---|
+| start and warm-up | 30.7; 41.4 | 18.8; 41.1 |
+| the first 125 queries | 30.6; 68.8 | 15.5; 68.3 |
+| the next 125 | 14.6; 54.7 | 7.8; 54.5 |
+
+So the limits cost nothing measurable, and save the six workers 0.36 and then 0.16 core-s a query. The Vector API forces its own inlining, whatever the limits.
+In a second run, at a load of over 100, limits of 50 and 500 saved another third of C2's time, and the rest was 0 and 5% slower. Four times the thresholds of C2 saved as much,
+and the rest was about 6% slower, by its ratio to another operator. Neither was kept, since a worker runs for weeks.

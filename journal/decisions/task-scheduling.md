@@ -85,6 +85,24 @@ In virtual time, with one triple at a twentieth of its speed, the p99 fell from 
 
 That test also found that a query with a single lease was never hedged, and waited for ever on a stalled triple that still sent heartbeats. A backlog now leaves each triple some tasks.
 
+### Probes
+
+The [second run](separate-machines.md#the-second-run) still had a p99 of 28 s, and its slowest query spent 21 s in `select`. The rules had two gaps, which the simulation shows once a third of a lease's work precedes its evaluation.
+A lease reported nothing during its selection, so it was hedged only after three times its sibling's duration. And after each exclusion, the idle triple's rate had returned to the mean, so it got half of every query until it was detected again.
+
+Now a lease reports that it is its triple's oldest, and a slow triple gets single leases that are hedged from the start. The longest wait in 100 s at 1 query/s, as the median of 20 seeds, in seconds:
+
+| one triple's speed | 2 triples: before, after | 8 triples |
+|---|---|---|
+| 1 | 1.7, 1.7 | 1.9, 1.9 |
+| 1/4 | 3.7, 3.8 | 2.7, 2.7 |
+| 1/20 | 5.2, 4.5 | 2.9, 2.9 |
+| 1/100 | 5.6, 3.6 | 3.1, 2.5 |
+| lost | 3.4, 3.4 | 2.3, 2.3 |
+
+At a twentieth on two triples, the mean wait fell from 1.42 to 1.32 s, and the worst seed only from 16.5 to 15.3 s: the first detection still waits for a sibling. It has not run on separate machines.
+The first version took any late lease without a report as slow, and had 3.6 s at a twentieth. But under overload those are merely queued, and 100 triples then delivered 81 to 86% of their sum instead of over 85 and 90%.
+
 ## The row exchange
 
 The first version kept the row masks of [growth](growth.md), for a triple's whole home set. Leases differ from query to query, so that forwarded

@@ -108,7 +108,7 @@ public final class Transcript<R> {
   }
 
   /** Keeps a checksum of the bytes that are sent to each peer. */
-  private abstract class DigestingLink implements Link {
+  private abstract static class DigestingLink implements Link {
     private final CRC32C sentToNext = new CRC32C();
     private final CRC32C sentToPrevious = new CRC32C();
     private final byte[] buffer = new byte[BLOCK_BYTES / 2];
