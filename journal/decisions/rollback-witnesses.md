@@ -15,6 +15,7 @@ an empty or old disk proves nothing: empty replicas passed for a new site on an 
 | a confirmation after every total outage | Needs no witness, but each power cut and each local cluster would wait for a person |
 
 A witness has control's time, and is ignored if a restore has begun since. Counting restores instead fails when the rollback undoes a restore.
+It also names the authority: a profile that was left from a pilot network would otherwise halt the real one.
 The halt is a field of the restore's register, and not an automatic `restore begin`: sites would report before their staff had restored them.
 The witnessed index also makes workers outdated that followed the lost log less far. Otherwise nodes that all return to one time, and control to an earlier one, would prove complete budgets.
 

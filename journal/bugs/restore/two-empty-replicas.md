@@ -18,12 +18,10 @@ A backup of control from before that first start has no register. No replica cre
 `restore begin` nothing at the site or in control differs from a new site. A shuffler knows better: it has seen later entries, and refuses that control.
 So a site counts as new only after it has seen the shufflers' lease renewed, which needs no clock and no connection to a shuffler.
 
-**Status.** Open if a shuffler also has an empty or equally old disk, and runs before `restore begin`: all three roles then have the disks of a new network.
+**Status.** The set-up now [declares a site new](../../decisions/rollback-witnesses.md#a-new-site), which replaced the wait for the lease. Until then it was open if a shuffler also has an empty or equally old disk, and runs before `restore begin`: all three roles then have the disks of a new network.
 A site without batches therefore refuses a file of withdrawals alone, which a new site has no use for. A file with an addition is exactly a new site's first load,
 also if it has withdrawals, as a table with deleted rows does. Refusing it would refuse every first load.
 
-**Test.** `SiteRestoreTest.twoEmptyReplicasConfirmNoWriteUntilTheirBackupIsRestored`. `emptyReplicasCommitNoBatchOnAControlThatTheShufflersRefuse`
-shows the wait for the lease, and `emptyReplicasConfirmNoWithdrawalOnAControlFromBeforeTheirFirstStart` the refusal of withdrawals. The remaining case, `emptyReplicasCommitNoBatchOnAControlFromBeforeTheirFirstStart`, is expected to fail.
+**Test.** `SiteRestoreTest.twoEmptyReplicasConfirmNoWriteUntilTheirBackupIsRestored`. `emptyReplicasCommitNoBatchOnAControlFromBeforeTheirFirstStart` has the empty shufflers.
 
 **Cost.** One call to the peer for a site's first batch. A site without batches that loses all disks needs the manual step.
-A site's first start needs a running shuffler, and takes about a second longer. Sites can read the end of the lease.

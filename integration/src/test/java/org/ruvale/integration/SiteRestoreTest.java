@@ -321,6 +321,10 @@ class SiteRestoreTest {
             .setNodeCount(Role.CONTROL, 3);
     TestCluster cluster = TestCluster.start(clusterName, options);
     try {
+      // An old copy of a new site's directory would also lack the records to withdraw.
+      assertThatThrownBy(
+              () -> ingestText(cluster.createSiteClient(SITE), "record_id,deleted\nr1,true\n"))
+          .hasMessageContaining("the site has no record");
       ingestText(cluster.createSiteClient(SITE), "record_id\nr1\n");
       cluster.local.stop(cluster.local.getNodes());
       List<NodeProcess> nodes = new ArrayList<>(cluster.local.getNodes(Role.CONTROL));

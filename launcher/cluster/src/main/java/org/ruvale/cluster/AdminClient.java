@@ -70,7 +70,8 @@ public final class AdminClient implements AutoCloseable {
 
   /** Compares control's log with the profile's witness, and then advances that. */
   public void renewWitness() {
-    new WitnessFile(profile.directory().resolve(WitnessFile.DEFAULT_NAME)).renewWitness(control);
+    new WitnessFile(profile.directory().resolve(WitnessFile.DEFAULT_NAME), network::caCertificate)
+        .renewWitness(control);
   }
 
   public ProjectClient getProjects() {

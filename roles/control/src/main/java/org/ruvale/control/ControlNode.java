@@ -85,7 +85,11 @@ public final class ControlNode implements RoleServer {
     String witnessFile = context.getSettings(MemberWitness.Settings.DEFAULT).witnessFile();
     witness =
         new MemberWitness(
-            new WitnessFile(context.resolvePath(witnessFile)), state, clock, this::reportWitness);
+            new WitnessFile(
+                context.resolvePath(witnessFile), () -> context.network().caCertificate()),
+            state,
+            clock,
+            this::reportWitness);
   }
 
   @Override
