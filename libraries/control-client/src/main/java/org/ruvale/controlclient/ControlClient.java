@@ -2,6 +2,7 @@ package org.ruvale.controlclient;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import java.nio.file.Path;
@@ -38,6 +39,7 @@ import org.ruvale.wire.ControlRegister;
 import org.ruvale.wire.ControlRequest;
 import org.ruvale.wire.ControlResponse;
 import org.ruvale.wire.ControlWriteRegisters;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The thread-safe, blocking client of control. It finds the leader, retries for 15 seconds with
@@ -49,6 +51,10 @@ public final class ControlClient implements AutoCloseable {
   public static final String POSITION_FILE = "control-position";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  /** Leaves half a second for a request through a follower, which starts after 2 s. */
+  private static final Duration MIN_INTERACTIVE_OUTAGE = Duration.ofMillis(2500);
+
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(250);
   private static final int MAX_ORDERED_ATTEMPT_COUNT = 100;
   private static final ControlEmpty EMPTY = ControlEmpty.getDefaultInstance();
@@ -96,6 +102,7 @@ public final class ControlClient implements AutoCloseable {
             context::network, context.channels(), context.dataDirectory().resolve(POSITION_FILE));
     context.addHealthCheck(
         ErrorCode.CONTROL_HISTORY_LOST.getText(), client.connection::isHistoryLost);
+    client.connection.setMaxInteractiveOutage(computeMaxInteractiveOutage(context.network()));
     client.addListener(state -> {
       try {
         NetworkOrders.checkOrder(context.network(), state);
@@ -106,6 +113,13 @@ public final class ControlClient implements AutoCloseable {
     return client;
   }
 
+  /** Outlasts an election, also where the network has lengthened its timeout. */
+  private static Duration computeMaxInteractiveOutage(NetworkConfig network) {
+    JsonNode settings = network.settings().get(Role.CONTROL.getLabel());
+    long electionMillis = settings == null ? 0 : settings.path("election_timeout_millis").asLong(0);
+    return Comparators.max(MIN_INTERACTIVE_OUTAGE, Duration.ofMillis(3 * electionMillis));
+  }
+
   /** Creates a client of the control nodes of {@code network}. */
   public static ControlClient create(
       Supplier<NetworkConfig> network, RpcChannels channels, @Nullable Path positionFile) {
@@ -113,6 +127,11 @@ public final class ControlClient implements AutoCloseable {
         () -> network.get().getNodes(Role.CONTROL).stream().map(NodeDescriptor::name).toList(),
         name -> channels.getChannel(network.get().getNode(name)),
         positionFile);
+  }
+
+  /** Fails with {@code CONTROL_UNAVAILABLE} if this node is cut off for longer than an election. */
+  public void checkReachable() {
+    connection.checkReachable();
   }
 
   /** Returns the highest position of the log that this client has seen. */

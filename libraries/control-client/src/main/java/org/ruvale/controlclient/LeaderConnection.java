@@ -8,6 +8,7 @@ import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.rpc.RpcChannels;
 import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlRequest.OperationCase;
 import org.ruvale.wire.ControlResponse;
 import org.ruvale.wire.ControlServiceGrpc;
 
@@ -52,6 +54,10 @@ final class LeaderConnection {
           Status.Code.UNAUTHENTICATED, ErrorCode.FORBIDDEN,
           Status.Code.INVALID_ARGUMENT, ErrorCode.INVALID_REQUEST);
 
+  /** A researcher waits for these, and can send them to another gateway. */
+  private static final Set<OperationCase> INTERACTIVE_OPERATIONS =
+      Set.of(OperationCase.AUTHENTICATE, OperationCase.ADMIT_QUERY, OperationCase.PREVIEW_QUERY);
+
   private record Reply(String member, @Nullable ControlResponse response, Status status) {}
 
   private final Supplier<List<String>> members;
@@ -59,6 +65,7 @@ final class LeaderConnection {
   private final PositionStore positions;
   private final ProbePacer pacer = new ProbePacer();
   private volatile @Nullable String leader;
+  private volatile Duration maxInteractiveOutage = ChronoUnit.FOREVER.getDuration();
   private volatile boolean historyLost;
   private volatile boolean forwarding;
   private volatile long lastProbeNanos = System.nanoTime();
@@ -85,6 +92,20 @@ final class LeaderConnection {
   /** Returns whether the last response refused the position that this client has seen. */
   boolean isHistoryLost() {
     return historyLost;
+  }
+
+  void setMaxInteractiveOutage(Duration outage) {
+    maxInteractiveOutage = outage;
+  }
+
+  /** Throws if no leader has answered for longer than a researcher should wait for this node. */
+  void checkReachable() {
+    Duration outage = pacer.getOutageTime(System.nanoTime());
+    if (outage.compareTo(maxInteractiveOutage) > 0) {
+      throw new ControlException(
+          ErrorCode.CONTROL_UNAVAILABLE,
+          "No control leader has answered this node for %d ms".formatted(outage.toMillis()));
+    }
   }
 
   /** Returns a stub whose observers run on the event loop, and so must not block. */
@@ -139,6 +160,10 @@ final class LeaderConnection {
     boolean hedged = false;
     Status lastFailure = Status.DEADLINE_EXCEEDED;
     for (long now = start; now - deadline < 0; now = System.nanoTime()) {
+      if (now - start > HEDGE_DELAY_NANOS
+          && INTERACTIVE_OPERATIONS.contains(request.getOperationCase())) {
+        checkReachable();
+      }
       if (now - nextRound >= 0 || (pending.isEmpty() && !hedged)) {
         boolean allowsForwarding = wasForwarding || now - start >= FORWARDING_DELAY_NANOS;
         for (String member : pacer.tryStartRound(now) ? members.get() : List.<String>of()) {

@@ -1,5 +1,6 @@
 package org.ruvale.controlclient;
 
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
@@ -27,6 +28,11 @@ final class ProbePacer {
     }
     nextRoundNanos = nowNanos + Math.min(outageNanos / 10, MAX_INTERVAL_NANOS);
     return true;
+  }
+
+  /** Returns for how long requests have asked all members without a response. */
+  synchronized Duration getOutageTime(long nowNanos) {
+    return Duration.ofNanos(nowNanos - outageStartNanos.orElse(nowNanos));
   }
 
   synchronized void recordResponse() {

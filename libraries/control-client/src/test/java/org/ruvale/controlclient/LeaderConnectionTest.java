@@ -13,14 +13,17 @@ import io.grpc.inprocess.InProcessServerBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.rpc.RpcChannels;
+import org.ruvale.wire.ControlCredential;
 import org.ruvale.wire.ControlRequest;
 import org.ruvale.wire.ControlResponse;
 import org.ruvale.wire.ControlServiceGrpc;
@@ -55,6 +58,28 @@ class LeaderConnectionTest {
     assertThat(connection.executeRequest(ControlRequest.newBuilder(), TIMEOUT))
         .isEqualTo(ControlResponse.getDefaultInstance());
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void researchersRequestIsRefusedAfterAShortOutageWhileOthersAreRetried() {
+    connection.setMaxInteractiveOutage(Duration.ofMillis(100));
+    failures.addAll(Collections.nCopies(1000, Status.UNAVAILABLE));
+    var authenticate =
+        ControlRequest.newBuilder().setAuthenticate(ControlCredential.getDefaultInstance());
+    var other =
+        CompletableFuture.supplyAsync(
+            () -> connection.executeRequest(ControlRequest.newBuilder(), TIMEOUT),
+            Thread::startVirtualThread);
+
+    assertThatExceptionOfType(ControlException.class)
+        .isThrownBy(() -> connection.executeRequest(authenticate, TIMEOUT))
+        .withMessageContaining("has answered this node");
+    assertThat(other).isNotDone();
+
+    failures.clear();
+    assertThat(other).succeedsWithin(TIMEOUT);
+    connection.checkReachable();
+    assertThat(connection.executeRequest(authenticate, TIMEOUT).hasError()).isFalse();
   }
 
   @Test

@@ -38,6 +38,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public record QueryService(
     NodeContext context, LedgerClient ledger, QueryRunner runner, QueryAdopter adopter) {
+  private static final Duration REACHABILITY_INTERVAL = Duration.ofMillis(250);
   private static final Backoff POLL_BACKOFF =
       new Backoff(Duration.ofMillis(20), Duration.ofMillis(250));
 
@@ -174,12 +175,25 @@ public record QueryService(
     return response;
   }
 
+  /** Refuses while this gateway is cut off from control, so that the client asks another one. */
   private Optional<ControlResponse> awaitRun(
       CompletableFuture<ControlResponse> run, long waitEndNanos) {
+    while (true) {
+      long remainingNanos = waitEndNanos - context.ticker().read();
+      Optional<ControlResponse> response =
+          pollRun(run, Math.min(remainingNanos, REACHABILITY_INTERVAL.toNanos()));
+      if (response.isPresent() || remainingNanos <= REACHABILITY_INTERVAL.toNanos()) {
+        return response;
+      }
+      ledger.control().checkReachable();
+    }
+  }
+
+  private static Optional<ControlResponse> pollRun(
+      CompletableFuture<ControlResponse> run, long timeoutNanos) {
     try {
-      return Optional.ofNullable(
-          Uninterruptibles.getUninterruptibly(
-              run, waitEndNanos - context.ticker().read(), TimeUnit.NANOSECONDS));
+      return Optional.of(
+          Uninterruptibles.getUninterruptibly(run, timeoutNanos, TimeUnit.NANOSECONDS));
     } catch (TimeoutException e) {
       return Optional.empty();
     } catch (ExecutionException e) {

@@ -18,6 +18,9 @@ enum OrganizationKind {
   CONTROL(Role.CONTROL),
   GATEWAY(Role.GATEWAY);
 
+  /** Fewer sites need not cover each other's batches once a site with a large share is silent. */
+  static final int MIN_COVERING_SITE_COUNT = 4;
+
   private final Role role;
 
   OrganizationKind(Role role) {
@@ -50,13 +53,13 @@ enum OrganizationKind {
     if (lacksCommittee) {
       services.remove(Event.Outage.Service.QUERIES);
     }
-    int sendingSiteCount =
-        network.sites().size() - (role == Role.SITE ? 1 : lacksCommittee ? standbySites.size() : 0);
-    // The batches of one site alone find no cover.
-    if (sendingSiteCount < 2) {
+    int silentSiteCount = role == Role.SITE ? 1 : lacksCommittee ? standbySites.size() : 0;
+    boolean lacksCover =
+        silentSiteCount > 0 && network.sites().size() - silentSiteCount < MIN_COVERING_SITE_COUNT;
+    if (lacksCover) {
       services.remove(Event.Outage.Service.ACKNOWLEDGEMENTS);
     }
-    if (sendingSiteCount < 2 || this == LINKER) {
+    if (lacksCover || this == LINKER) {
       services.remove(Event.Outage.Service.EPOCHS);
     }
     return services;

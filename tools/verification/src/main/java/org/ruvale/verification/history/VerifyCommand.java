@@ -53,8 +53,11 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "The initial population (default: 20000).")
   long personCount = 20_000;
 
-  @Option(names = "--sites", paramLabel = "N", description = "The number of sites (default: 3).")
-  int siteCount = 3;
+  @Option(
+      names = "--sites",
+      paramLabel = "N",
+      description = "The number of sites (default: 3, and 5 with --outages).")
+  @Nullable Integer requestedSiteCount;
 
   @Option(
       names = "--standby-sites",
@@ -162,6 +165,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    int siteCount = getSiteCount();
     checkUsage(
         seconds > 0
             && personCount >= 1000
@@ -258,7 +262,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private void recordOnTestbed(Path directory) throws IOException, InterruptedException {
     Population population =
-        new Population(personCount, seed, Population.createSiteNames(siteCount));
+        new Population(personCount, seed, Population.createSiteNames(getSiteCount()));
     PlantedRecords planted = new PlantedRecords(seed, population.sites());
     ClusterOptions options =
         new ClusterOptions()
@@ -349,6 +353,11 @@ public final class VerifyCommand implements Callable<Integer> {
         queryRate,
         burstArrivalCount,
         Duration.ofSeconds(batchSeconds));
+  }
+
+  private int getSiteCount() {
+    return requireNonNullElse(
+        requestedSiteCount, outageKinds == null ? 3 : OrganizationKind.MIN_COVERING_SITE_COUNT + 1);
   }
 
   private void checkUsage(boolean isValid, String message) {
