@@ -26,6 +26,8 @@ Each entry has the problem, the options that were tried with their numbers, and 
 ### Ingest and epochs
 
 - [Site storage and ingest](decisions/site-storage-and-ingest.md)
+- [Opt-outs, erasure and snapshots](decisions/opt-outs-and-erasure.md)
+- [Adding columns and levels to a running network](decisions/growing-dictionary.md)
 - [Loading 42M records](decisions/initial-load.md)
 - [A site's CPU for a record](decisions/site-load.md)
 - [Acknowledging a batch once its mix covers it](decisions/acknowledge-when-covered.md)

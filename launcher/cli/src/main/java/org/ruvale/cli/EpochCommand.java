@@ -22,7 +22,8 @@ final class EpochCommand {
           .filter(schedule::hasDeferredBatches)
           .map(EpochSchedule::explainDeferral)
           .forEach(System.err::println);
-      Duration timeout =
+      EpochSchedule.getDeferralReport(schedule.state()).lines().forEach(System.err::println);
+ Duration timeout =
           timeoutOption.isExplicit()
               ? timeoutOption.getTimeout()
               : timeoutOption

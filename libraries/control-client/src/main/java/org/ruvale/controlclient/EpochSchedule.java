@@ -1,5 +1,6 @@
 package org.ruvale.controlclient;
 
+import com.google.protobuf.StringValue;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +14,14 @@ public record EpochSchedule(NetworkConfig network, NetworkState state) {
    * Bounds the size of the registers. A site's further batches wait behind so many deferred ones.
    */
   public static final int MAX_DEFERRED_COUNT = 1000;
+
+  /** It has the sizes of batches, so only shufflers and administrators can read it. */
+  public static final String DEFERRAL_REPORT_KEY = "linkage/deferrals";
+
+  /** Returns what the deferred batches lack, in words; empty if there are none. */
+  public static String getDeferralReport(NetworkState state) {
+    return state.parseRegister(DEFERRAL_REPORT_KEY, StringValue.parser()).getValue();
+  }
 
   /**
    * Returns whether the next epoch omits the committed batches of {@code site}. A description that

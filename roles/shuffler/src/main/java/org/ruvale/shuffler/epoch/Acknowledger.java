@@ -1,5 +1,7 @@
 package org.ruvale.shuffler.epoch;
 
+import org.ruvale.controlclient.EpochSchedule;
+import com.google.protobuf.StringValue;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.time.Duration;
@@ -134,6 +136,7 @@ final class Acknowledger implements AutoCloseable {
       }
     }
     writeStatuses(backlog.getState(), statuses);
+ writeDeferrals(DeferralReport.describeDeferrals(mix, candidates, covered, awaitsFirstLoads));
     transfers.checkStorage();
   }
 
@@ -178,6 +181,16 @@ final class Acknowledger implements AutoCloseable {
 
   private static List<Long> listSequences(List<Candidate> batches) {
     return batches.stream().map(Candidate::sequence).toList();
+  }
+
+  private void writeDeferrals(String report) {
+    NetworkState state = context.control().getState();
+    if (!report.equals(EpochSchedule.getDeferralReport(state))) {
+      context.control().writeRegisters(
+          leaseToken, List.of(LinkageRegisters.createWrite(state, EpochSchedule.DEFERRAL_REPORT_KEY, StringValue.of(report))));
+      // The next step must see this write in the watched state.
+      context.control().readState();
+    }
   }
 
   private void writeStatuses(NetworkState state, Map<String, ShufflerSiteStatus> statuses) {

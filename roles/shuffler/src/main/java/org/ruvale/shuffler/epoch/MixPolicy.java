@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.epoch;
 
+import java.util.OptionalLong;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
@@ -57,6 +58,26 @@ public final class MixPolicy {
     return IntStream.range(0, mix.size())
         .mapToLong(site -> computeLimit(site, coverSum - mix.get(site).coverCount()))
         .toArray();
+  }
+
+  /**
+   * Returns how many further added records of other sites {@code mix} needs, to cover {@code
+   * recordCount} further records of {@code site}; nothing if no number is enough.
+   */
+  OptionalLong countMissingCover(List<MixCounts> mix, int site, long recordCount) {
+    long coverCount = MixCounts.sumCounts(mix).coverCount() - mix.get(site).coverCount();
+    long requiredLimit = mix.get(site).recordCount() + recordCount;
+    long low = 0;
+    long high = Integer.MAX_VALUE;
+    while (low < high) {
+      long middle = (low + high) / 2;
+      if (computeLimit(site, coverCount + middle) >= requiredLimit) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low < Integer.MAX_VALUE ? OptionalLong.of(low) : OptionalLong.empty();
   }
 
   /** Returns the limits if each withdrawal takes back a record that {@code mix} would add. */

@@ -205,4 +205,19 @@ class MixPolicyTest {
   private static long[] parseNumbers(String text) {
     return Splitter.on(' ').splitToStream(text).mapToLong(Long::parseLong).toArray();
   }
+
+  @ParameterizedTest
+  @CsvSource({"0, 5000", "1, 1", "2, 51", "2, 100000"})
+  void missingCoverIsTheLeastThatAcknowledgesTheBatch(int site, long recordCount) {
+    var policy = new MixPolicy(PUBLISHED, List.of());
+    List<MixCounts> mix = new ArrayList<>(Collections.nCopies(3, new MixCounts(0, 0, 0)));
+    long missingCount = policy.countMissingCover(mix, site, recordCount).orElseThrow();
+    List<List<MixPolicy.Candidate>> candidates = new ArrayList<>(Collections.nCopies(3, List.of()));
+    candidates.set(site, List.of(new MixPolicy.Candidate(0, new MixCounts(recordCount, recordCount, 0), List.of(), false)));
+
+    for (long coverCount : List.of(missingCount - 1, missingCount)) {
+      mix.set((site + 1) % 3, new MixCounts(coverCount, coverCount, 0));
+      assertThat(policy.selectCoveredBatches(mix, candidates).get(site)).hasSize(coverCount == missingCount ? 1 : 0);
+    }
+  }
 }
