@@ -170,7 +170,9 @@ class EpochScheduleTest {
         .isBefore(Instant.now().plus(INTERVAL));
     waitUntil(
         "the gauge", TIMEOUT, () -> fetchDetail(findLeaseHolder(), "deferred_sites").asInt(0) == 1);
-    assertThat(cluster.runCommand("epoch wait --timeout 4").errorOutput()).contains(remedy).containsPattern("other sites must have [1-9]\\d* more new records");
+    assertThat(cluster.runCommand("epoch wait --timeout 4").errorOutput())
+        .contains(remedy)
+        .containsPattern("other sites must have [1-9]\\d* more new records");
     assertThat(researcher.fetchLatestEpoch()).isEqualTo(epoch);
 
     // Neither another site's withdrawal nor a mix that is too small for the batch waits for it.

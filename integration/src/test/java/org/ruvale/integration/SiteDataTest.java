@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -239,6 +240,22 @@ class SiteDataTest {
     assertThat(countPersons(query)).isEqualTo(16);
   }
 
+  @Test
+  void erasureReplacesEveryStandbyShareOfItsSite() throws Exception {
+    SiteClient client = cluster.createSiteClient(STANDBY_SITE);
+    ingestText(STANDBY_SITE, HEADER + formatRows("kept", 0, 12, ""));
+    cluster.admin.waitUntilPublished(TIMEOUT);
+    Collection<String> earlierShares = readFiles(Role.AGGREGATOR, "standby").values();
+
+    client.erasePatients("kept-p0".getBytes(UTF_8), IngestOptions.DEFAULT);
+    waitUntilErased(client);
+
+    assertThat(readFiles(Role.AGGREGATOR, "standby").values())
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(earlierShares);
+    assertThat(countPersons("has_code(procedures, 'kept')")).isEqualTo(11);
+  }
+
   private static void waitUntilErased(SiteClient client) throws Exception {
     TestCluster.waitUntil(
         "the erasure is complete",
@@ -402,13 +419,20 @@ class SiteDataTest {
   }
 
   private Map<Path, String> readShards() throws Exception {
-    Map<Path, String> shards = new TreeMap<>();
-    for (NodeProcess linker : cluster.local.getNodes(Role.LINKER)) {
+    return readFiles(Role.LINKER, "shards");
+  }
+
+  private Map<Path, String> readFiles(Role role, String directoryName) throws Exception {
+    Map<Path, String> files = new TreeMap<>();
+    for (NodeProcess node : cluster.local.getNodes(role)) {
       for (Path file :
-          MoreFiles.listFiles(linker.getDirectory().getDataDirectory().resolve("shards"))) {
-        shards.put(file, Files.readString(file, ISO_8859_1));
+          MoreFiles.fileTraverser()
+              .breadthFirst(node.getDirectory().getDataDirectory().resolve(directoryName))) {
+        if (Files.isRegularFile(file)) {
+          files.put(file, Files.readString(file, ISO_8859_1));
+        }
       }
     }
-    return shards;
+    return files;
   }
 }

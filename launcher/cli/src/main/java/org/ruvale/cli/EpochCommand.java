@@ -23,7 +23,7 @@ final class EpochCommand {
           .map(EpochSchedule::explainDeferral)
           .forEach(System.err::println);
       EpochSchedule.getDeferralReport(schedule.state()).lines().forEach(System.err::println);
- Duration timeout =
+      Duration timeout =
           timeoutOption.isExplicit()
               ? timeoutOption.getTimeout()
               : timeoutOption

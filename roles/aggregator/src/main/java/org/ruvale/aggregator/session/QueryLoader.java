@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.ruvale.admission.AdmittedPlans;
 import org.ruvale.config.NetworkConfig;
@@ -24,6 +25,7 @@ import org.ruvale.error.ErrorCode;
 import org.ruvale.node.NodeContext;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.InvalidQueryException;
+import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.transport.SessionFailure;
 import org.ruvale.transport.SessionLinks;
 import org.ruvale.wire.AggregatorEvaluateRequest;
@@ -95,9 +97,21 @@ public record QueryLoader(NodeContext context, ControlClient control, LayoutCach
       // The gateway has compiled this text, so another worker can, and a refusal would be final.
       throw SessionFailure.forWorker(
           context.self().name(),
-          "its network description lacks a column or level, or defines one otherwise than the gateway's: "
-              + e.getMessage());
+          "its network description rejects the query: "
+              + e.getMessage()
+              + describeOtherColumns(network.dictionary(), request));
     }
+  }
+
+  private static String describeOtherColumns(
+      DataDictionary dictionary, AggregatorEvaluateRequest request) {
+    List<Integer> digests = request.getAdmittedPlan().getDictionaryDigestsList();
+    DataDictionary common = digests.isEmpty() ? dictionary : dictionary.selectDefinitions(digests);
+    return dictionary.columns().stream()
+        .filter(column -> common.findColumn(column.name()).isEmpty())
+        .map(
+            column -> ". Its dictionary defines " + column.name() + " otherwise than the gateway's")
+        .collect(Collectors.joining());
   }
 
   /** Shufflers that have lost their files relink into a new epoch; earlier ones stay lost. */

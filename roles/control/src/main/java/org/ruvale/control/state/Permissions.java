@@ -1,11 +1,11 @@
 package org.ruvale.control.state;
 
-import org.ruvale.controlclient.EpochSchedule;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.ruvale.config.Role;
 import org.ruvale.controlclient.BatchStates;
+import org.ruvale.controlclient.EpochSchedule;
 import org.ruvale.controlclient.ErasureRegisters;
 import org.ruvale.controlclient.EventTypes;
 import org.ruvale.controlclient.Restores;
@@ -92,7 +92,7 @@ public final class Permissions {
   static boolean mayReadRegister(Principal caller, String key) {
     return mayWriteRegister(caller, key)
         || key.startsWith("network/")
-|| (caller.role() == Role.ADMIN && key.equals(EpochSchedule.DEFERRAL_REPORT_KEY))
+        || (caller.role() == Role.ADMIN && key.equals(EpochSchedule.DEFERRAL_REPORT_KEY))
         || (caller.role() == Role.SITE
             && key.equals(ErasureRegisters.getCompletionKey(caller.organization())))
         || (caller.role() == Role.GATEWAY && key.equals(EventTypes.REGISTER_KEY))

@@ -1,8 +1,7 @@
 package org.ruvale.shuffler.epoch;
 
-import org.ruvale.controlclient.EpochSchedule;
-import com.google.protobuf.StringValue;
 import com.google.common.collect.Lists;
+import com.google.protobuf.StringValue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.ruvale.controlclient.BatchStates;
+import org.ruvale.controlclient.EpochSchedule;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.node.Failpoints;
 import org.ruvale.shuffler.epoch.CiphertextTransfers.StoredBatches;
@@ -136,7 +136,7 @@ final class Acknowledger implements AutoCloseable {
       }
     }
     writeStatuses(backlog.getState(), statuses);
- writeDeferrals(DeferralReport.describeDeferrals(mix, candidates, covered, awaitsFirstLoads));
+    writeDeferrals(DeferralReport.describeDeferrals(mix, candidates, covered, awaitsFirstLoads));
     transfers.checkStorage();
   }
 
@@ -186,8 +186,13 @@ final class Acknowledger implements AutoCloseable {
   private void writeDeferrals(String report) {
     NetworkState state = context.control().getState();
     if (!report.equals(EpochSchedule.getDeferralReport(state))) {
-      context.control().writeRegisters(
-          leaseToken, List.of(LinkageRegisters.createWrite(state, EpochSchedule.DEFERRAL_REPORT_KEY, StringValue.of(report))));
+      context
+          .control()
+          .writeRegisters(
+              leaseToken,
+              List.of(
+                  LinkageRegisters.createWrite(
+                      state, EpochSchedule.DEFERRAL_REPORT_KEY, StringValue.of(report))));
       // The next step must see this write in the watched state.
       context.control().readState();
     }

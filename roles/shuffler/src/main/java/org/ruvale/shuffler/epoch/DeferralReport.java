@@ -13,7 +13,10 @@ final class DeferralReport {
 
   /** Returns a line for each site that has {@code candidates} beside the {@code covered} ones. */
   static String describeDeferrals(
-      PendingMix mix, List<List<Candidate>> candidates, List<List<Candidate>> covered, boolean awaitsFirstLoads)
+      PendingMix mix,
+      List<List<Candidate>> candidates,
+      List<List<Candidate>> covered,
+      boolean awaitsFirstLoads)
       throws IOException {
     if (candidates.equals(covered)) {
       return "";
@@ -23,7 +26,9 @@ final class DeferralReport {
       return "The first loads wait for those of these sites, or for a site that is down: "
           + String.join(
               ", ",
-              backlog.listIncludedSites().stream().filter(site -> backlog.getHead(site).getBatchCount() == 0).toList());
+              backlog.listIncludedSites().stream()
+                  .filter(site -> backlog.getHead(site).getBatchCount() == 0)
+                  .toList());
     }
     List<MixCounts> counts = new ArrayList<>(mix.countRecords());
     for (int site = 0; site < counts.size(); site++) {
@@ -34,7 +39,9 @@ final class DeferralReport {
     for (int site = 0; site < counts.size(); site++) {
       List<Candidate> coveredBatches = covered.get(site);
       Optional<Candidate> oldest =
-          candidates.get(site).stream().filter(batch -> !coveredBatches.contains(batch)).findFirst();
+          candidates.get(site).stream()
+              .filter(batch -> !coveredBatches.contains(batch))
+              .findFirst();
       if (oldest.isPresent()) {
         long recordCount = oldest.get().counts().recordCount();
         OptionalLong missingCount = policy.countMissingCover(counts, site, recordCount);

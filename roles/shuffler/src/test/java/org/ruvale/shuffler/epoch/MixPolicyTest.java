@@ -213,11 +213,16 @@ class MixPolicyTest {
     List<MixCounts> mix = new ArrayList<>(Collections.nCopies(3, new MixCounts(0, 0, 0)));
     long missingCount = policy.countMissingCover(mix, site, recordCount).orElseThrow();
     List<List<MixPolicy.Candidate>> candidates = new ArrayList<>(Collections.nCopies(3, List.of()));
-    candidates.set(site, List.of(new MixPolicy.Candidate(0, new MixCounts(recordCount, recordCount, 0), List.of(), false)));
+    candidates.set(
+        site,
+        List.of(
+            new MixPolicy.Candidate(
+                0, new MixCounts(recordCount, recordCount, 0), List.of(), false)));
 
     for (long coverCount : List.of(missingCount - 1, missingCount)) {
       mix.set((site + 1) % 3, new MixCounts(coverCount, coverCount, 0));
-      assertThat(policy.selectCoveredBatches(mix, candidates).get(site)).hasSize(coverCount == missingCount ? 1 : 0);
+      assertThat(policy.selectCoveredBatches(mix, candidates).get(site))
+          .hasSize(coverCount == missingCount ? 1 : 0);
     }
   }
 }
