@@ -17,6 +17,7 @@ import java.nio.file.Path;
 record MappedFile(Arena arena, MemorySegment memory) implements AutoCloseable {
   private static final int BLOCK_BYTES = 1 << 16;
 
+  @SuppressWarnings("MustBeClosedChecker") // The result owns the arena.
   static MappedFile allocateFile(Path directory, long minByteCount) {
     try (FileChannel file =
         FileChannel.open(

@@ -112,34 +112,38 @@ public record FhirReader(
   /** Returns the name of the resource's type. */
   private static String convertLine(long line, Content content, ResourceConverter converter)
       throws IOException {
-    switch (content) {
+    return switch (content) {
       case Malformed(String cause) -> throw new IllegalArgumentException(cause);
-      case Skipped(String typeName) -> {
-        return typeName;
-      }
+      case Skipped(String typeName) -> typeName;
       case Invalid(ResourceType type, String id, String cause) -> {
         checkArgument(!type.recordType.isEmpty(), cause);
         converter.writer().writeInvalidRow(line, type.recordIdPrefix + checkId(id), cause);
-        return type.typeName;
-      }
-      case Parsed(ResourceType type, Resource.Bundle bundle) -> {
-        converter.writeDeletions(line, bundle);
-        return type.typeName;
+        yield type.typeName;
       }
       case Parsed(ResourceType type, Resource resource) -> {
-        String id = checkId(getText(resource.id));
-        if (!converter.registerVersion(type, id, resource)) {
-          converter.notes().countRow("older versions of a resource, which are not read");
-          return type.typeName;
-        }
-        converter.addReferenceTarget(type, id, resource);
-        if (resource instanceof Resource.Patient patient) {
-          converter.writePatient(line, id, patient);
-        } else if (resource instanceof Resource.Event event) {
-          converter.writeEvent(line, type, id, event);
-        }
-        return type.typeName;
+        convertResource(line, type, resource, converter);
+        yield type.typeName;
       }
+    };
+  }
+
+  private static void convertResource(
+      long line, ResourceType type, Resource resource, ResourceConverter converter)
+      throws IOException {
+    if (resource instanceof Resource.Bundle bundle) {
+      converter.writeDeletions(line, bundle);
+      return;
+    }
+    String id = checkId(getText(resource.id));
+    if (!converter.registerVersion(type, id, resource)) {
+      converter.notes().countRow("older versions of a resource, which are not read");
+      return;
+    }
+    converter.addReferenceTarget(type, id, resource);
+    if (resource instanceof Resource.Patient patient) {
+      converter.writePatient(line, id, patient);
+    } else if (resource instanceof Resource.Event event) {
+      converter.writeEvent(line, type, id, event);
     }
   }
 

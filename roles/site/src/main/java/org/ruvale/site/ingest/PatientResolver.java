@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.log.RowGroupReference;
+import org.ruvale.site.optout.PatientRecords;
 import org.ruvale.site.segment.RowGroup;
 
 /**
@@ -42,7 +45,7 @@ final class PatientResolver {
    */
   private final Map<String, List<String>> identities = new HashMap<>();
 
-  private final Map<String, Long> deletionLines = new HashMap<>();
+  private final Set<String> deletedPatients = new HashSet<>();
   private final Queue<Row> withdrawals = new ArrayDeque<>();
 
   /** The first {@code endRow} rows of the site's log, and its opt-outs by {@code patient_id}. */
@@ -57,29 +60,20 @@ final class PatientResolver {
             .toList();
     for (Row row = rows.readRow(); row != null; row = rows.readRow()) {
       if (hasOnlyPatientId(row) && isWithdrawal(row)) {
-        deletionLines.put(getPatientId(row), row.line());
+        deletedPatients.add(getPatientId(row));
       } else if (hasOnlyPatientId(row)) {
         identities.put(getPatientId(row), List.of());
       }
     }
   }
 
-  /** Reads the stored rows whose {@code record_id} starts with {@code prefix}. */
-  private void scanStoredRows(History history, String prefix) {
-    if (identities.isEmpty() && deletionLines.isEmpty()) {
-      return;
-    }
-    BatchLog log = history.log();
-    long endRow = history.endRow();
-    BitSet liveRows = deletionLines.isEmpty() ? new BitSet() : history.index().findLiveRows(endRow);
-    for (RowGroupReference reference : log.listRowGroups(0, endRow).toList()) {
-      RowGroup group = log.readRowGroup(reference);
+  private void findIdentities(History history, String prefix) {
+    for (RowGroupReference reference : history.log().listRowGroups(0, history.endRow()).toList()) {
+      RowGroup group = history.log().readRowGroup(reference);
       String[] patientIds = group.readTexts(RowGroup.getIdentifierColumn(PATIENT_ID));
       var matches = new BitSet();
       for (int row = 0; row < patientIds.length; row++) {
-        matches.set(
-            row,
-            identities.containsKey(patientIds[row]) || deletionLines.containsKey(patientIds[row]));
+        matches.set(row, identities.containsKey(patientIds[row]));
       }
       if (matches.isEmpty()) {
         continue;
@@ -91,19 +85,28 @@ final class PatientResolver {
               .toList();
       matches.stream()
           .filter(row -> recordIds[row].startsWith(prefix))
-          .forEach(row -> {
-            identities.replace(patientIds[row], columns.stream().map(cells -> cells[row]).toList());
-            Long line = deletionLines.get(patientIds[row]);
-            if (line != null && liveRows.get((int) reference.getFirstRow() + row)) {
-              withdrawals.add(createWithdrawal(line, recordIds[row]));
-            }
-          });
+          .forEach(row ->
+              identities.put(patientIds[row], columns.stream().map(cells -> cells[row]).toList()));
     }
+  }
+
+  private void findWithdrawals(History history, String prefix) {
+    new PatientRecords(history.log(), history.index(), 1)
+        .findRecords(deletedPatients::contains, 0, history.endRow()).stream()
+            .filter(found ->
+                found.isSelected() && found.isLive() && found.recordId().startsWith(prefix))
+            .forEach(
+                found -> withdrawals.add(createWithdrawal(header.row().line(), found.recordId())));
   }
 
   /** Returns the completed rows. The added withdrawals come first, so the upload's rows win. */
   RowSource resolveRows(RowSource rows, History history, String prefix) {
-    scanStoredRows(history, prefix);
+    if (!identities.isEmpty()) {
+      findIdentities(history, prefix);
+    }
+    if (!deletedPatients.isEmpty()) {
+      findWithdrawals(history, prefix);
+    }
     return new RowSource() {
       @Override
       public @Nullable Row readRow() throws IOException {
@@ -149,7 +152,7 @@ final class PatientResolver {
 
   private Row resolveRow(Row row) {
     String patientId = getPatientId(row);
-    if (deletionLines.containsKey(patientId)) {
+    if (deletedPatients.contains(patientId)) {
       return createWithdrawal(row.line(), getCell(row, Header.RECORD_ID));
     }
     List<String> identity = identities.getOrDefault(patientId, List.of());
