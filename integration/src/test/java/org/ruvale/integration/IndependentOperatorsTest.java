@@ -23,11 +23,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.PortAllocator;
-import org.ruvale.config.ConfigFiles;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Follows docs/guides/operators.md: each organization has its own directory and shares no secret.
@@ -113,12 +111,6 @@ class IndependentOperatorsTest {
     pendingCommands.get("registry").add("--allow-two-replicas");
     addNodes("north", "aggregator", 1);
     admitAddedNodes();
-    for (String replica : REGISTRY_REPLICAS) {
-      Path file = nodeDirectories.get(replica).resolve("node.yaml");
-      ObjectNode config = ConfigFiles.parseTree(Files.readString(file)).asObject();
-      config.withObjectProperty("settings").put("standby_shares", true);
-      ConfigFiles.write(file, config);
-    }
     distributeNetworkAndStartNodes();
     setZeroMixDelay("clinic");
     ingestPatients("registry", 20, 45);
