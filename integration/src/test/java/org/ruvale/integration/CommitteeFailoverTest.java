@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.ruvale.client.GatewayClient;
+import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.config.Role;
 import org.ruvale.node.Failpoints;
@@ -94,6 +97,41 @@ class CommitteeFailoverTest {
     } finally {
       cluster.local.start(workers, Duration.ofMinutes(3), _ -> {});
     }
+  }
+
+  /** Its worker reports as healthy, so only the query's failures show the fault. */
+  @Test
+  void leavesOutAnOperatorThatFailsEverySession() throws Exception {
+    String operator = fetchCommittee().get(1);
+    NodeProcess worker = cluster.local.getNode(operator + "-1");
+    worker.kill();
+    worker.start(List.of(), List.of("-D" + Failpoints.PROPERTY + "=aggregator.expanded-chunk"));
+    cluster.local.waitUntilReady(List.of(worker), Duration.ofMinutes(3), _ -> {});
+    try {
+      assertThat(runQuery(createProject())).isEqualTo(expectedCells);
+      TestCluster.waitUntil(
+          "both gateways have switched",
+          Duration.ofMinutes(1),
+          () -> {
+            assertThat(runQuery(createProject())).isEqualTo(expectedCells);
+            return !fetchCommittee().contains(operator);
+          });
+    } finally {
+      worker.kill();
+      cluster.startNodes(worker.getDescriptor().name());
+    }
+  }
+
+  /** Returns the members of either gateway's committee. */
+  private static List<String> fetchCommittee() throws Exception {
+    Set<String> operators = new LinkedHashSet<>();
+    for (NodeProcess gateway : cluster.local.getNodes(Role.GATEWAY)) {
+      NodeMonitor.fetchHealth(gateway.getDescriptor())
+          .orElseThrow()
+          .findPath("committee")
+          .forEach(operator -> operators.add(operator.asString()));
+    }
+    return List.copyOf(operators);
   }
 
   private static GatewayClient createProject() throws Exception {

@@ -1,6 +1,7 @@
 package org.ruvale.gateway;
 
 import io.javalin.Javalin;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.LedgerJournal;
@@ -61,7 +62,9 @@ public final class GatewayNode implements RoleServer {
 
   @Override
   public Map<String, Object> getStatusDetails() {
-    return status.summarizeStatus();
+    Map<String, Object> details = new LinkedHashMap<>(status.summarizeStatus());
+    details.put("committee", executor.listCommittee());
+    return details;
   }
 
   @Override

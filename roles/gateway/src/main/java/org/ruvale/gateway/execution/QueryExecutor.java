@@ -1,6 +1,7 @@
 package org.ruvale.gateway.execution;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import org.ruvale.error.RefusedException;
@@ -46,6 +47,11 @@ public interface QueryExecutor extends AutoCloseable {
   /** Returns the sites whose standby shares a query would use now. */
   default Set<String> listStandbySites() {
     return Set.of();
+  }
+
+  /** Returns the operators that run the queries now, in party order. */
+  default List<String> listCommittee() {
+    return List.of();
   }
 
   /** Starts a query. One that is {@code alreadyDebited} is retried on overloaded workers too. */

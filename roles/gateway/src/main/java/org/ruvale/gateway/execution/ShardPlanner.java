@@ -3,7 +3,6 @@ package org.ruvale.gateway.execution;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,6 +78,8 @@ record ShardPlanner(List<String> names, List<String> keys, int neededShardCount,
 
   private TaskPlacement getPlacement(List<String> members) {
     return PLACEMENTS.getUnchecked(
-        Maps.toMap(members, name -> Iterables.get(keys, names.indexOf(name), name)));
+        Maps.toMap(
+            members,
+            name -> names.indexOf(name) < keys.size() ? keys.get(names.indexOf(name)) : name));
   }
 }

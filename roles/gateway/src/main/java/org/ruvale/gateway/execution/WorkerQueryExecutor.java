@@ -86,6 +86,11 @@ public final class WorkerQueryExecutor implements QueryExecutor {
   }
 
   @Override
+  public List<String> listCommittee() {
+    return committees.getSelector().getCommittee().operators();
+  }
+
+  @Override
   public Execution startExecution(ExecutionRequest request, boolean alreadyDebited) {
     RetryingExecution execution = new RetryingExecution(request, alreadyDebited);
     Thread.startVirtualThread(execution::run);
