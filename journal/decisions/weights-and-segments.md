@@ -10,7 +10,7 @@ delayed entry and a treatment that starts during follow-up. The design is in [we
 | subject | options | choice |
 |---|---|---|
 | weighted sums | (a) A second, weighted vector beside the counts, which halves each one's epsilon. (b) Counts by class of weight: with 32 classes up to 10, the noise of a sum is 27 times a count's. (c) Three Bernstein sums of the weight, as for a mean: 11 times. | (c). The three add up to a count of persons, so the thresholds need no budget of their own. The figures are calculated. |
-| strata, entry and splits in a Cox model | (a) Inside the Newton passes, whose norm bounds assume one row and one exit for each unit. (b) The table of exits, with a second table for entries and two more for each split: the sensitivity grows with the splits, and a level's events are spread over all intervals and strata. (c) The model's sufficient statistics: events by pattern, events by interval, and time. | (c). Its sensitivity does not depend on the splits, and a level's threshold sums one cell for each stratum. It has no numeric covariates, which (a) would give; that was not built. |
+| strata, entry and splits in a Cox model | (a) Inside the Newton passes, whose norm bounds assume one row and one exit for each unit. (b) The table of exits, with a second table for entries and two more for each split: the sensitivity grows with the splits, and a level's events are spread over all intervals and strata. (c) The model's sufficient statistics: events by pattern, events by interval, and time. | (c). Its sensitivity does not depend on the splits, and a level's threshold sums one cell for each stratum. Each value of a number is a level of the table, so it has room for one number such as age; (a) would have room for more, and was not built. |
 | the order of secret splits | Sort them in the circuit, or take each subset as a segment. | Subsets. Most of their patterns fold to constants, and disjointness needs no argument about a sort. The limit is 3 splits. |
 | the baseline's bias | The table of patterns has several tuned allowances, which assume no entries. | One rule without a constant: refit on intervals twice as wide. It is conservative where the bias is quadratic: 3.5 times the error's width for a split at 1M persons, and 1.0 without splits. |
 | `for_each` | A dimension of the plan, or a rewrite of the document. | A rewrite. The canonical text has the copies, so workers, tables and plots need nothing. The limit of variables rose from 64 to 256 for 76 controls. |

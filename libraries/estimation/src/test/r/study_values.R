@@ -43,6 +43,11 @@ values <- list(
   "weighted Cox" = coef(coxph(Surv(time, died) ~ treated, data, weights = weight))[[1]],
   "stratified Cox" = coef(coxph(Surv(time, died) ~ treated + strata(band, male), data))[[1]],
   "Cox with entry" = coef(coxph(Surv(entry, time, died) ~ treated + band, entered))[[1]],
+  "Cox with entry, a number" = coef(coxph(Surv(entry, time, died) ~ age + treated, entered))[[1]],
+  "weighted logistic, a number" = coef(glm(cause == 1 ~ treated + age, quasibinomial, data, weights = weight))[[2]],
+  "split Poisson, intercept beside a number" = coef(glm(
+    died ~ operated + age + offset(log((to - from) / 365.25)), poisson, segments
+  ))[[1]],
   "split Cox" = coef(coxph(Surv(from, to, died) ~ operated + treated, segments))[[1]],
   "Cox with everything" = coef(coxph(
     Surv(from, to, died) ~ operated + treated + strata(male), split_at_surgery(entered, entered$entry),

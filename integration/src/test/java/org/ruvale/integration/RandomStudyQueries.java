@@ -61,6 +61,7 @@ final class RandomStudyQueries {
     %s  flag: {aggregate: exists, where: "(%s) AND cost > 300000 OR hba1c > 17"}
       event_date: {aggregate: min, value: start_date, where: "has_code(diagnoses, %s)", window: {anchor: start_date, from: 0}}
       had_event: {aggregate: exists, where: start_date = event_date}
+      visits: {aggregate: count, where: start_date IS NOT NULL}
       referred: {aggregate: min, value: referral_date}
       operated: {aggregate: min, value: start_date, where: "has_code(procedures, cardiac)"}
       score: %s
@@ -106,7 +107,7 @@ final class RandomStudyQueries {
     String entry =
         records.pickText(
             "entry: referred", "entry: \"COALESCE(referred - origin, 0)\"", "entry: 3");
-    String covariates = ", covariates: {treated: treated" + records.pickText("}", ", ward: ward}");
+    String covariates = ", covariates: {treated: treated" + records.pickText("}", ", ward: ward}", ", n: {value: \"LEAST(GREATEST(visits, 1), 4)\", min: 1, max: 4}}");
     String split =
         records.pickText(
             "split_at: [operated], covariates: {operated: operated IS NOT NULL, treated: treated}",

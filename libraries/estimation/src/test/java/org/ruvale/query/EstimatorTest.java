@@ -87,10 +87,7 @@ class EstimatorTest {
 
     assertThat(cell.get("coefficients").isNull()).as("%s", cell).isTrue();
     assertThat(cell.get("warning").asString()).contains(reason);
-    if (compileMeasure(measure, epsilon).mechanism().fits().isEmpty()) {
-      assertThat(cell.get("warning").asString())
-          .doesNotContain(reason.equals("collinear") ? "too small" : "collinear");
-    }
+    assertThat(cell.get("warning").asString()).doesNotContain(reason.equals("collinear") ? "too small" : "collinear");
   }
 
   @ParameterizedTest

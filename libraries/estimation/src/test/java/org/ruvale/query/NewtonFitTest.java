@@ -137,7 +137,8 @@ class NewtonFitTest {
         .as("%s", cell)
         .hasSize(4)
         .allMatch(JsonNode::isNull);
-    for (int index = shownCount - 2; index < shownCount; index++) {
+    assertThat(cell.get("warning").asString()).containsPattern("'a', 'b'[^;]*is collinear");
+for (int index = shownCount - 2; index < shownCount; index++) {
       assertThat(cell.get("coefficients").get(index).doubleValue())
           .as("%s", cell)
           .isCloseTo(

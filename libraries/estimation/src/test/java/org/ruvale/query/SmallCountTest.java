@@ -43,6 +43,7 @@ class SmallCountTest {
   @ValueSource(
       strings = {
         "{type: rate, event: rare}",
+"{type: cox_regression, time: CASE WHEN male THEN 8 ELSE 50 END, event: TRUE, entry: 1, bins: [0, 60], covariates: {n: {value: rare_visits, min: 0, max: 5}}}",
         "{type: rate, event: rare, weight: {inverse_probability: 0.01 * age, treatment: male}}",
         "{type: rate, event: male, weight: {inverse_probability: CASE WHEN rare THEN 0.1 ELSE 0.5 END, treatment: TRUE}}",
         "{type: mean, value: CASE WHEN rare THEN 9 WHEN age = 2 THEN -9 ELSE 0 END, min: -9, max: 9, weight: {inverse_probability: CASE WHEN male THEN 0.2 ELSE 0.5 END, treatment: TRUE}}",

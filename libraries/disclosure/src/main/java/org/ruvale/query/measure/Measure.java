@@ -91,7 +91,7 @@ public sealed interface Measure {
   /**
    * A model with weights, strata, covariates that change or, in a Cox model, delayed entry.
    *
-   * @param covariates without numbers, and with their values at the unit's exit
+   * @param covariates with their values at the unit's exit
    * @param time null for a logistic model
    */
   record SegmentRegression(

@@ -25,8 +25,9 @@ final class SegmentTable {
    * A pattern of the covariates.
    *
    * @param eventFactor the {@link WeightedCells#estimateVarianceFactor} of its events
-   */
-  record Pattern(int index, RealVector design, double eventFactor) {}
+ * @param nonEventFactor that of its non-events, in a logistic model
+ */
+  record Pattern(int index, RealVector design, double eventFactor, double nonEventFactor) {}
 
   /** Consecutive intervals of one stratum: the noisy events, and each pattern's time in years. */
   private record RiskSet(
@@ -105,7 +106,7 @@ final class SegmentTable {
           pattern.design,
           total * mean * (1 - mean),
           (1 - mean) * pattern.eventFactor
-              + mean * cells.estimateVarianceFactor(List.of(nonEventCell)));
+              + mean * pattern.nonEventFactor);
       equations.addNoise(
           pattern.design,
           cells.getWeightVariance(eventCell) * (mean * mean + (1 - mean) * (1 - mean)));

@@ -39,14 +39,8 @@ import org.ruvale.query.syntax.DocumentNode;
 
 /** Reads one measure, and collects the conditions for a unit to take part in it. */
 final class MeasureReader {
-  /** The widest range, in steps, whose centred squares fit 64 bits for a million persons. */
-  private static final long MAX_EXACT_RANGE = 1 << 23;
 
-  /** The range to which a wider one is rounded; it fits 67 million persons. */
-  private static final long MAX_ROUNDED_RANGE = 1 << 20;
 
-  /** The widest interval of a Poisson or Cox model, in time steps. */
-  private static final long MAX_FOLLOW_UP_WIDTH = 1 << 24;
 
   /** The largest table of covariate patterns that is preferred to passes over the units. */
   private static final int MAX_PATTERN_STATISTICS = 2_048;
@@ -57,29 +51,29 @@ final class MeasureReader {
   /** The groups' steps run one after another. */
   private static final int MAX_GROUPS_OF_STEPS_ON_TABLE = 4;
 
-  /** The noise of each cell is propagated to each edge. */
-  private static final int MAX_CURVE_BINS = 120;
 
   private final PersonScope scope;
   private final Expression cohort;
   private final int groupCount;
   private final List<Expression> conditions = new ArrayList<>();
-  private Study.@Nullable NullTime nullTime;
+  private final TimeReader times;
 
   /** {@code cohort} is true for every unit that the measure describes. */
   MeasureReader(PersonScope scope, Expression cohort, int groupCount) {
     this.scope = scope;
     this.cohort = cohort;
     this.groupCount = groupCount;
+    times = new TimeReader(scope, cohort, conditions);
   }
 
   List<Expression> getConditions() {
     return conditions;
   }
 
+
   /** Returns null unless the measure has a {@code time} that can be null in the cohort. */
   Study.@Nullable NullTime getNullTime() {
-    return nullTime;
+    return times.getNullTime();
   }
 
   Measure readMeasure(DocumentNode node) {
@@ -104,11 +98,11 @@ final class MeasureReader {
       case "rate" -> readRate(checkMeasureFields(node, "event", "standardize", "weight"));
       case "mean" -> readMean(checkMeasureFields(node, "value", "min", "max", "weight"));
       case "quantiles" -> readQuantiles(checkMeasureFields(node, "value", "bins", "probabilities"));
-      case "incidence" -> readIncidence(checkMeasureFields(node, "time", "event", "max", "entry"));
+      case "incidence" -> times.readIncidence(checkMeasureFields(node, "time", "event", "max", "entry"));
       case "survival" ->
-          readSurvival(
+          times.readSurvival(
               checkMeasureFields(
-                  node, "time", "event", "bins", "competing_event", "entry", "weight"));
+                  node, "time", "event", "bins", "competing_event", "entry", "weight"), groupCount);
       case "linear_regression" -> readLinear(checkMeasureFields(node, "outcome", "covariates"));
       case "logistic_regression" -> {
         checkMeasureFields(node, "outcome", "covariates", "weight");
@@ -189,59 +183,19 @@ final class MeasureReader {
     return WeightReader.readWeight(node, scope, conditions);
   }
 
-  private Measure readSurvival(DocumentNode node) {
-    Bins bins = readTimeBins(node);
 
-    Expression competingEvent =
-        node.findField("competing_event").map(x -> scope.bindCondition(x).value()).orElse(null);
-    SqlValue entry = readEntry(node, bins.value(), bins.edges().getLast());
-    Weight weight = readWeight(node);
-    if (competingEvent == null && entry == null && !weight.isPresent()) {
-      return Histograms.createLifeTable(bins, readEvent(node), groupCount, 1, false);
-    }
-    checkArgument(
-        bins.getCount() <= MAX_CURVE_BINS,
-        "with competing_event, entry or weight, a curve has at most %s bins",
-        MAX_CURVE_BINS);
-    // Entries and competing events have an unknown order within a subinterval, as censorings do.
-    Measure.Survival table =
-        Histograms.createLifeTable(
-            bins, readEvent(node), groupCount, entry == null ? 3 : 5, entry != null);
-    return new Measure.RiskCurve(
-        table,
-        competingEvent,
-        entry == null ? null : Histograms.createEntryFactor(bins, table, entry.value()),
-        weight);
-  }
 
-  /** Leaves out the units that enter at or after their exit or {@code end}. */
-  private @Nullable SqlValue readEntry(DocumentNode node, SqlValue exit, BigDecimal end) {
-    if (node.findField("entry").isEmpty()) {
-      return null;
-    }
-    SqlValue entry = SegmentReader.readTime(node.getField("entry"), node, scope, exit);
-    addTimeCondition(
-        and(
-            SqlOperators.compare("<", entry, exit).value(),
-            SqlOperators.compare("<", entry, SqlValue.ofLiteral(end)).value()));
-    return entry;
-  }
-
-  /** Keeps the units with a null time, which are counted apart. */
-  private void addTimeCondition(Expression condition) {
-    conditions.add(nullTime == null ? condition : or(not(nullTime.hasTime()), condition));
-  }
 
   private Measure readSegments(
-      DocumentNode node, Model model, Expression event, SegmentReader.@Nullable Times times) {
-    return new SegmentReader(node, scope, getFacts(), conditions)
-        .readModel(model, event, times, groupCount);
+      DocumentNode node, Model model, Expression event, SegmentReader.@Nullable Times period) {
+    return new SegmentReader(node, scope, getFacts(), conditions, this::readTerm)
+        .readModel(model, event, period, groupCount);
   }
 
   private List<Excess> readExcesses(DocumentNode node) {
     SqlValue value = scope.bindExpression(node.getField("value")).requireNumeric();
     BoundedValue clamped =
-        bound(value, node.getField("min").readNumber(), node.getField("max").readNumber());
+        BoundedValues.bound(value, node.getField("min").readNumber(), node.getField("max").readNumber());
     return Excesses.listExcesses(value, clamped, cohort);
   }
 
@@ -258,51 +212,8 @@ final class MeasureReader {
     return Histograms.createQuantiles(bins, probabilities);
   }
 
-  private Measure.Incidence readIncidence(DocumentNode node) {
-    SqlValue time = readTime(node);
-    BigDecimal max = node.getField("max").readNumber();
-    checkArgument(max.signum() > 0, "max must be a positive number of days");
-    // An event at a negative time precedes the follow-up, which has no person time for it.
-    Expression observed =
-        and(
-            SqlOperators.compare(">=", time, SqlValue.ofLiteral(BigDecimal.ZERO)).value(),
-            SqlOperators.compare("<=", time, SqlValue.ofLiteral(max)).value());
-    SqlValue entry = readEntry(node, time, max);
-    if (entry != null) {
-      time =
-          SqlOperators.subtract(
-              SqlOperators.findExtreme(List.of(time, SqlValue.ofLiteral(max)), false),
-              SqlOperators.findExtreme(List.of(entry, SqlValue.ofLiteral(BigDecimal.ZERO)), true));
-    }
-    return new Measure.Incidence(bound(time, BigDecimal.ZERO, max), and(readEvent(node), observed));
-  }
 
-  /** Leaves out the units whose time is before the first edge. */
-  private Bins readTimeBins(DocumentNode node) {
-    Bins bins = Bins.read(node.getField("bins"), readTime(node));
-    Expression hasEntered = bins.mapBin(bin -> bin >= 0 ? 1 : 0);
-    addTimeCondition(hasEntered);
-    return bins;
-  }
 
-  /** Refuses a time that is null for every censored unit, which would leave only the events. */
-  private SqlValue readTime(DocumentNode measure) {
-    SqlValue time = readNumber(measure.getField("time"));
-    if (new NullTimes(scope.getDefinitions(), cohort)
-        .excludesCensoredUnits(time.present(), readEvent(measure))) {
-      throw measure
-          .getField("time")
-          .createError(
-              "the time is null without the event, so everyone without it would be left out; give the"
-                  + " end of follow-up, as in COALESCE(death_date, '2025-12-31') - diagnosis_date with"
-                  + " start_date <= '2025-12-31' in the where of death_date, or exclude the persons"
-                  + " without a time in cohort");
-    }
-    if (!Implications.provesImplication(cohort, time.present())) {
-      nullTime = new Study.NullTime(time.present(), readEvent(measure));
-    }
-    return time;
-  }
 
   private Measure readLinear(DocumentNode node) {
     RegressionTerm outcome = readTerm("outcome", node.getField("outcome"));
@@ -314,17 +225,17 @@ final class MeasureReader {
   }
 
   private Measure readPoisson(DocumentNode node) {
-    Measure.Incidence incidence = readIncidence(node);
+    Measure.Incidence incidence = times.readIncidence(node);
     if (SegmentReader.isRequired(node)) {
       BigDecimal max = node.getField("max").readNumber();
-      SqlValue time = readTime(node);
+      SqlValue time = times.readTime(node);
       time = time.withScale(Math.max(time.scale(), max.scale()));
       List<Long> edges = List.of(0L, max.movePointRight(time.scale()).longValueExact());
       return readSegments(
           node,
           Model.POISSON,
           incidence.event(),
-          new SegmentReader.Times(time, readEntry(node, time, max), edges));
+          new SegmentReader.Times(time, times.readEntry(node, time, max), edges));
     }
     BoundedValue days = incidence.days();
     var followUp =
@@ -337,14 +248,14 @@ final class MeasureReader {
   }
 
   private Measure readCox(DocumentNode node) {
-    Bins bins = readTimeBins(node);
+    Bins bins = times.readTimeBins(node);
     checkArgument(
         bins.getCount() <= MAX_BASELINE_INTERVALS,
         "a Cox model has at most %s bins",
         MAX_BASELINE_INTERVALS);
     Expression observed = bins.closeOnRight().mapBin(bin -> bin < bins.getCount() ? 1 : 0);
     Expression event = and(readEvent(node), observed);
-    SqlValue entry = readEntry(node, bins.value(), bins.edges().getLast());
+    SqlValue entry = times.readEntry(node, bins.value(), bins.edges().getLast());
     if (entry != null || SegmentReader.isRequired(node)) {
       double daysPerStep = BigDecimal.ONE.movePointLeft(bins.value().scale()).doubleValue();
       List<Long> edges = CoxIntervals.FOR_SEGMENTS.splitBins(bins.closeOnRight(), daysPerStep);
@@ -365,10 +276,9 @@ final class MeasureReader {
             .mapToDouble(x -> x.toFactor().levelCount())
             .reduce(followUp == null ? 2 : 4 * followUp.widths().size(), (a, b) -> a * b);
 
-    checkArgument(
-        followUp == null || Collections.max(followUp.widths()) <= MAX_FOLLOW_UP_WIDTH,
-        "an interval has more than %s time steps; shorten it, or use fewer decimals",
-        MAX_FOLLOW_UP_WIDTH);
+    if (followUp != null) {
+TimeReader.checkWidths(followUp.widths());
+}
     boolean usesTable =
         groupCount > MAX_NEWTON_FITS
             ? statisticCount <= MAX_STATISTICS
@@ -420,13 +330,11 @@ final class MeasureReader {
     return scope.bindCondition(measure.getField("event")).value();
   }
 
+
   private SqlValue readNumber(DocumentNode node) {
-    SqlValue value = scope.bindExpression(node);
-    if (value.type() == SqlType.DATE) {
-      throw node.createError("expected a number but found a date; subtract another date from it");
-    }
+    SqlValue value = scope.bindNumeric(node);
     conditions.add(value.present());
-    return Errors.locate(node, value::requireNumeric);
+    return value;
   }
 
   private BoundedValue readBounded(DocumentNode node) {
@@ -435,39 +343,11 @@ final class MeasureReader {
     if (min.compareTo(max) >= 0) {
       throw node.createError("min (" + min + ") must be less than max (" + max + ")");
     }
-    return limitPrecision(bound(readNumber(node.getField("value")), min, max));
+    return BoundedValues.limitPrecision(BoundedValues.bound(readNumber(node.getField("value")), min, max));
   }
 
-  /** Rounds a value whose squares would overflow to a multiple of a power of ten, half up. */
-  private static BoundedValue limitPrecision(BoundedValue value) {
-    if (value.range() <= MAX_EXACT_RANGE) {
-      return value;
-    }
-    long divisor = 1;
-    int scale = value.scale();
-    for (; value.range() / divisor > MAX_ROUNDED_RANGE; divisor *= 10) {
-      scale--;
-    }
-    long shift = value.offset() + divisor / 2;
-    var range =
-        new Interval(Math.floorDiv(shift, divisor), Math.floorDiv(shift + value.range(), divisor));
-    return toBoundedValue(divide(add(value.steps(), constant(shift)), divisor), range, scale);
-  }
 
-  /** Where the value's own range is narrower than {@code min} to {@code max}, so is the noise. */
-  static BoundedValue bound(SqlValue value, BigDecimal min, BigDecimal max) {
-    int scale = Math.max(value.scale(), Math.max(min.scale(), max.scale()));
-    var bounds =
-        new Interval(
-            min.movePointRight(scale).longValueExact(), max.movePointRight(scale).longValueExact());
-    Expression clamped = clamp(value.withScale(scale).value(), bounds);
-    return toBoundedValue(clamped, clamped.isConstant() ? bounds : clamped.getRange(), scale);
-  }
 
-  private static BoundedValue toBoundedValue(Expression value, Interval range, int scale) {
-    return new BoundedValue(
-        subtract(value, constant(range.min())), range.max() - range.min(), range.min(), scale);
-  }
 
   /** Accepts the fields that all measures have, and {@code names}. */
   private static DocumentNode checkMeasureFields(DocumentNode node, String... names) {

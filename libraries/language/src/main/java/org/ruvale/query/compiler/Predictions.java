@@ -82,7 +82,7 @@ final class Predictions {
     SqlValue value =
         Errors.locate(term, scope.bindExpression(term.getField("value"))::requireNumeric);
     BoundedValue clamped =
-        MeasureReader.bound(
+        BoundedValues.bound(
             value, term.getField("min").readNumber(), term.getField("max").readNumber());
     Expression product =
         multiply(

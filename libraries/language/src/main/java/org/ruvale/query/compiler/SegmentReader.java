@@ -1,5 +1,7 @@
 package org.ruvale.query.compiler;
 
+import java.util.function.BiFunction;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
@@ -53,10 +55,12 @@ final class SegmentReader {
   private final PersonScope scope;
   private final Expression facts;
   private final List<Expression> conditions;
+private final BiFunction<String, DocumentNode, RegressionTerm> readNumber;
 
   /** {@code conditions} receives the conditions for a unit to take part. */
   SegmentReader(
-      DocumentNode node, PersonScope scope, Expression facts, List<Expression> conditions) {
+      DocumentNode node, PersonScope scope, Expression facts, List<Expression> conditions, BiFunction<String, DocumentNode, RegressionTerm> readNumber) {
+this.readNumber = readNumber;
     this.node = node;
     this.scope = scope;
     this.facts = facts;
@@ -117,6 +121,7 @@ final class SegmentReader {
                 listSteps(times, splits, passed, model == Model.COX, event)));
       }
       time = createPersonTime(times, segments);
+TimeReader.checkWidths(time.widths());
     }
     return new Measure.SegmentRegression(
         model, covariates, strata, event, time, WeightReader.readWeight(node, scope, conditions));
@@ -131,7 +136,7 @@ final class SegmentReader {
     int maxCellCount = (groupCount > 1 ? MAX_SUMS_WITH_GROUPS : MAX_SUMS) / partCount;
     checkArgument(
         cellCount <= maxCellCount,
-        "with weight, strata, split_at or a Cox model's entry, this model may have %s patterns of its covariates and strata, but has %s; use fewer levels, bins or splits%s",
+        "with weight, strata, split_at or a Cox model's entry, this model may have %s patterns of its covariates and strata, but has %s; each value of a number is a level, so give it bins, or use fewer levels or splits%s",
         maxCellCount,
         (long) cellCount,
         groupCount > 1 ? ", or no group_by" : "");
@@ -140,8 +145,11 @@ final class SegmentReader {
   /** Returns the term in each of {@code scopes}, the first of which is that of the exit. */
   private List<RegressionTerm> readTerm(String name, DocumentNode term, List<PersonScope> scopes) {
     if (term.isMapping() && term.findField("min").or(() -> term.findField("max")).isPresent()) {
-      throw term.createError(
-          "with weight, strata, split_at or a Cox model's entry, a covariate must have levels; replace min and max by bins");
+RegressionTerm number = readNumber.apply(name, term);
+if (scopes.stream().map(x -> x.bindExpression(term.getField("value"))).distinct().count() > 1) {
+  throw term.createError("a covariate that changes at split_at must have levels; replace min and max by bins");
+}
+return Collections.nCopies(scopes.size(), number);
     }
     List<Categorical> versions = scopes.stream().map(x -> Categorical.read(term, x)).toList();
     if (Set.copyOf(versions).size() == 1) {

@@ -43,7 +43,7 @@ final class WeightReader {
     }
     SqlValue treatment = scope.bindCondition(node.getField("treatment"));
     BigDecimal max = node.findField("max").map(DocumentNode::readNumber).orElse(DEFAULT_MAX);
-    if (max.compareTo(BigDecimal.ONE) <= 0 || max.compareTo(LARGEST_MAX) > 0) {
+    if (max.doubleValue() <= 1 || max.compareTo(LARGEST_MAX) > 0) {
       throw node.getField("max").createError("max must be above 1 and at most " + LARGEST_MAX);
     }
     conditions.addAll(List.of(score.present(), treatment.present()));

@@ -43,13 +43,16 @@ public record ModelFit(
   /** The variance of a coefficient whose level or reference level has too few persons or events. */
   public static final double RARE_LEVEL_VARIANCE = -1;
 
-  /** The variance of a coefficient that collinearity or the noise hides. */
+  /** The variance of a coefficient that the noise hides. */
   public static final double UNRESOLVED_VARIANCE = -2;
 
   /** The variance of each coefficient, if rounding hides the variation of a number. */
   public static final double COARSE_NUMBER_VARIANCE = -3;
 
-  /** The largest {@link Term#range} of a number. */
+  /** The same, if the other terms explain most of the term. */
+public static final double COLLINEAR_VARIANCE = -4;
+
+/** The largest {@link Term#range} of a number. */
   public static final long MAX_NUMBER_RANGE = 1_023;
 
   /**

@@ -216,16 +216,13 @@ record PatternRegressionMeasure(
 
   /** Returns one observation for each stratum. A Cox model's design has no intercept. */
   private List<Observation> listObservations(List<DesignColumn> columns, Strata strata) {
-    int factorCount = (int) terms.stream().filter(term -> !term.numeric()).count();
     var observations = new ArrayList<Observation>();
     for (Stratum stratum : strata.elements()) {
       double[] design =
           columns.stream()
               .skip(isCox ? 1 : 0)
               .mapToDouble(column ->
-                  column.numberIndex() > 0
-                      ? stratum.readNumber(factorCount + column.numberIndex() - 1)
-                      : column.isActive(stratum) ? 1 : 0)
+                  column.readValue(stratum, terms))
               .toArray();
       observations.add(
           new Observation(

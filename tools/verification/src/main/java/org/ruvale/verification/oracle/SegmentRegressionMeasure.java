@@ -1,5 +1,7 @@
 package org.ruvale.verification.oracle;
 
+import java.util.Comparator;
+
 import static java.util.stream.Collectors.joining;
 
 import java.math.BigDecimal;
@@ -36,7 +38,7 @@ record SegmentRegressionMeasure(
   /** The standard errors by which a Cox model's intervals may move its estimate in one sample. */
   private static final double MAX_GROUPING_ERROR = 0.5;
 
-  /** A part of a follow-up. The keys of {@code row} are its event and its covariates. */
+  /** A part of a follow-up. The keys of {@code row} are its event, its factors and its numbers. */
   private record Segment(Stratum row, String stratum, double start, double stop, double weight) {}
 
   static SegmentRegressionMeasure create(JsonNode definition, ExpressionTranslator expressions) {
@@ -66,7 +68,7 @@ record SegmentRegressionMeasure(
                     RiskPeriod.translateTime(x, definition, expressions), RiskPeriod.NO_ENTRY)));
     var required = new ArrayList<>(List.of(period.requiredValue(), weight));
     for (int passed = 0; passed < 1 << splits.size(); passed++) {
-      for (Term term : plain.terms().subList(1, plain.terms().size())) {
+      for (Term term : plain.terms().stream().skip(1).sorted(Comparator.comparing(Term::numeric)).toList()) {
         String sql = term.sql();
         for (int split = 0; split < splits.size(); split++) {
           // A split that never happens gets a value for the subsets that the unit never reaches.
@@ -176,7 +178,7 @@ record SegmentRegressionMeasure(
     }
     return new Observation(
         new ArrayRealVector(
-            columns.stream().mapToDouble(x -> x.isActive(segment.row) ? 1 : 0).toArray()),
+            columns.stream().mapToDouble(x -> x.readValue(segment.row, terms)).toArray()),
         segment.row.unitCount(),
         segment.row.isTrue(0),
         exposure * segment.row.unitCount(),
