@@ -1,5 +1,7 @@
 package org.ruvale.query;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.ruvale.query.TestQueries.COMPILER;
@@ -178,7 +180,24 @@ class SmallCountTest {
     assertThat(releaseResult(query, 40).at("/cells/0/standard_errors/2").isNumber()).isTrue();
   }
 
-  /** Returns the log ratios of the count and the variances that these cells give to the shown. */
+  /** The men have the weight 5, the rare women 10, and the other women 1. */
+@ExpectedToFail(value = "A weighted and an unweighted rate differ by a sum, as two means do", withExceptions = AssertionError.class)
+@Test
+void weightedAndUnweightedRateDoNotGiveASmallCount() {
+  String measures =
+      """
+      measures:
+        plain: {type: rate, event: male}
+        weighted:
+          type: rate
+          event: male
+          weight: {inverse_probability: CASE WHEN rare THEN 0.1 WHEN male THEN 0.2 ELSE 1 END, treatment: TRUE}
+      """;
+
+  assertThat(releaseResult(VARIABLES + measures, 4)).isEqualTo(releaseResult(VARIABLES + measures, 9));
+}
+
+/** Returns the log ratios of the count and the variances that these cells give to the shown. */
   private static RealVector compareCells(JsonNode cell, RealVector logCounts) {
     RealVector coefficients =
         new ArrayRealVector(

@@ -88,7 +88,7 @@ public final class MeasureRepeats {
       throw loop.createError(
           "expected one name with its code lists" + FieldExamples.formatExample("for_each"));
     }
-    String listName = Iterables.getOnlyElement(loop.getFields().keySet());
+    String listName = loop.getFields().keySet().iterator().next();
     Set<String> dependents = findDependents(listName);
     DocumentNode body =
         measure.withFields(Maps.filterKeys(measure.getFields(), x -> !x.equals("for_each")));
