@@ -55,7 +55,8 @@ write_estimates(
   ),
   data.frame(
     name = c("cancer_death 365", "cancer_death 730", "other_death 730"),
-    estimate = causes$pstate[c(3, 4, 6)], error = causes$std.err[c(3, 4, 6)]
+    estimate = causes$pstate[c(3, 4, 6)], error = causes$std.err[c(3, 4, 6)],
+    events = c(NA, NA, sum(cases$died & !cases$cancer_death & cases$time <= 730))
   ),
   list_hazard_ratios(
     paste("all_causes", c("stage=regional", "stage=local", "elderly")),

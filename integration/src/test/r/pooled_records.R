@@ -53,7 +53,8 @@ find_first_day <- function(index, anchor, condition, from, to) {
 
 # Writes rows of a name, an estimate and its standard error and any events, as `PapersTest` reads them.
 write_estimates <- function(...) {
-  jsonlite::write_json(rbind(...), arguments[1], digits = NA, na = "null")
+  tables <- lapply(list(...), function(rows) if ("events" %in% names(rows)) rows else cbind(rows, events = NA))
+  jsonlite::write_json(do.call(rbind, tables), arguments[1], digits = NA, na = "null")
 }
 
 list_proportions <- function(name, events, counts) {

@@ -107,7 +107,12 @@ final class RandomStudyQueries {
     String entry =
         records.pickText(
             "entry: referred", "entry: \"COALESCE(referred - origin, 0)\"", "entry: 3");
-    String covariates = ", covariates: {treated: treated" + records.pickText("}", ", ward: ward}", ", n: {value: \"LEAST(GREATEST(visits, 1), 4)\", min: 1, max: 4}}");
+    String covariates =
+        ", covariates: {treated: treated"
+            + records.pickText(
+                "}",
+                ", ward: ward}",
+                ", n: {value: \"LEAST(GREATEST(visits, 1), 4)\", min: 1, max: 4}}");
     String split =
         records.pickText(
             "split_at: [operated], covariates: {operated: operated IS NOT NULL, treated: treated}",

@@ -87,7 +87,8 @@ class EstimatorTest {
 
     assertThat(cell.get("coefficients").isNull()).as("%s", cell).isTrue();
     assertThat(cell.get("warning").asString()).contains(reason);
-    assertThat(cell.get("warning").asString()).doesNotContain(reason.equals("collinear") ? "too small" : "collinear");
+    assertThat(cell.get("warning").asString())
+        .doesNotContain(reason.equals("collinear") ? "too small" : "collinear");
   }
 
   @ParameterizedTest

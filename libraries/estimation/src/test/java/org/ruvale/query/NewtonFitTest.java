@@ -138,7 +138,7 @@ class NewtonFitTest {
         .hasSize(4)
         .allMatch(JsonNode::isNull);
     assertThat(cell.get("warning").asString()).containsPattern("'a', 'b'[^;]*is collinear");
-for (int index = shownCount - 2; index < shownCount; index++) {
+    for (int index = shownCount - 2; index < shownCount; index++) {
       assertThat(cell.get("coefficients").get(index).doubleValue())
           .as("%s", cell)
           .isCloseTo(

@@ -1,7 +1,5 @@
 package org.ruvale.query;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.ruvale.query.TestQueries.COMPILER;
@@ -24,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.simulation.PlaintextRelease;
 import tools.jackson.databind.JsonNode;
 
@@ -45,7 +44,7 @@ class SmallCountTest {
   @ValueSource(
       strings = {
         "{type: rate, event: rare}",
-"{type: cox_regression, time: CASE WHEN male THEN 8 ELSE 50 END, event: TRUE, entry: 1, bins: [0, 60], covariates: {n: {value: rare_visits, min: 0, max: 5}}}",
+        "{type: cox_regression, time: CASE WHEN male THEN 8 ELSE 50 END, event: TRUE, entry: 1, bins: [0, 60], covariates: {n: {value: rare_visits, min: 0, max: 5}}}",
         "{type: rate, event: rare, weight: {inverse_probability: 0.01 * age, treatment: male}}",
         "{type: rate, event: male, weight: {inverse_probability: CASE WHEN rare THEN 0.1 ELSE 0.5 END, treatment: TRUE}}",
         "{type: mean, value: CASE WHEN rare THEN 9 WHEN age = 2 THEN -9 ELSE 0 END, min: -9, max: 9, weight: {inverse_probability: CASE WHEN male THEN 0.2 ELSE 0.5 END, treatment: TRUE}}",
@@ -181,23 +180,26 @@ class SmallCountTest {
   }
 
   /** The men have the weight 5, the rare women 10, and the other women 1. */
-@ExpectedToFail(value = "A weighted and an unweighted rate differ by a sum, as two means do", withExceptions = AssertionError.class)
-@Test
-void weightedAndUnweightedRateDoNotGiveASmallCount() {
-  String measures =
-      """
-      measures:
-        plain: {type: rate, event: male}
-        weighted:
-          type: rate
-          event: male
-          weight: {inverse_probability: CASE WHEN rare THEN 0.1 WHEN male THEN 0.2 ELSE 1 END, treatment: TRUE}
-      """;
+  @ExpectedToFail(
+      value = "A weighted and an unweighted rate differ by a sum, as two means do",
+      withExceptions = AssertionError.class)
+  @Test
+  void weightedAndUnweightedRateDoNotGiveASmallCount() {
+    String measures =
+        """
+        measures:
+          plain: {type: rate, event: male}
+          weighted:
+            type: rate
+            event: male
+            weight: {inverse_probability: CASE WHEN rare THEN 0.1 WHEN male THEN 0.2 ELSE 1 END, treatment: TRUE}
+        """;
 
-  assertThat(releaseResult(VARIABLES + measures, 4)).isEqualTo(releaseResult(VARIABLES + measures, 9));
-}
+    assertThat(releaseResult(VARIABLES + measures, 4))
+        .isEqualTo(releaseResult(VARIABLES + measures, 9));
+  }
 
-/** Returns the log ratios of the count and the variances that these cells give to the shown. */
+  /** Returns the log ratios of the count and the variances that these cells give to the shown. */
   private static RealVector compareCells(JsonNode cell, RealVector logCounts) {
     RealVector coefficients =
         new ArrayRealVector(

@@ -32,7 +32,7 @@ class StudyCoverageTest {
   private static final String SPLIT =
       "split_at: [surgery_date], covariates: {operated: surgery_date IS NOT NULL, treated: treated}}";
   private static final String AGE = "age: {value: age, min: 20, max: 89}";
-private static final String BANDS = "{value: age, bins: [20, 45, 65, 75, 90]}";
+  private static final String BANDS = "{value: age, bins: [20, 45, 65, 75, 90]}";
   private static final String SURVIVAL = "/intervals/2/confidence_interval";
   private static final String INCIDENCE = "/intervals/2/cumulative_incidence_interval";
   private static final String INTERVAL = "/confidence_interval";
@@ -100,10 +100,23 @@ private static final String BANDS = "{value: age, bins: [20, 45, 65, 75, 90]}";
             "Cox with entry",
             COX + "entry: start_date + entry, covariates: {treated: treated, age: " + BANDS + "}}",
             FIRST_TERM),
-        Arguments.of("Cox with entry, a number", COX + "entry: entry, covariates: {" + AGE + ", treated: treated}}", FIRST_TERM),
-Arguments.of("weighted logistic, a number", "measure: {type: logistic_regression, outcome: died, " + WEIGHT + ", covariates: {treated: treated, " + AGE + "}}", SECOND_TERM),
-Arguments.of("split Poisson, intercept beside a number", POISSON + SPLIT.replace("treated: treated", AGE), FIRST_TERM),
-Arguments.of("split Cox", COX + SPLIT, FIRST_TERM),
+        Arguments.of(
+            "Cox with entry, a number",
+            COX + "entry: entry, covariates: {" + AGE + ", treated: treated}}",
+            FIRST_TERM),
+        Arguments.of(
+            "weighted logistic, a number",
+            "measure: {type: logistic_regression, outcome: died, "
+                + WEIGHT
+                + ", covariates: {treated: treated, "
+                + AGE
+                + "}}",
+            SECOND_TERM),
+        Arguments.of(
+            "split Poisson, intercept beside a number",
+            POISSON + SPLIT.replace("treated: treated", AGE),
+            FIRST_TERM),
+        Arguments.of("split Cox", COX + SPLIT, FIRST_TERM),
         Arguments.of(
             "Cox with everything",
             COX + "entry: entry, strata: {male: male}, " + WEIGHT + ", " + SPLIT,

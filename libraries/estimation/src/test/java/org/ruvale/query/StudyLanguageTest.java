@@ -36,10 +36,10 @@ class StudyLanguageTest {
       delimiter = '|',
       quoteCharacter = '"',
       value = {
+        COX + "entry: entry, covariates: {n: {value: entry, min: 0, max: 999}}} | so give it bins",
         COX
-            + "entry: entry, covariates: {n: {value: entry, min: 0, max: 999}}} | so give it bins",
-COX + "split_at: [entry], covariates: {n: {value: 'COALESCE(entry, 0)', min: 0, max: 9}}} | replace min and max by bins",
-"measure: {type: cox_regression, time: entry, event: died, bins: [0, 1e15], entry: 1, covariates: {male: male}} | shorten it",
+            + "split_at: [entry], covariates: {n: {value: 'COALESCE(entry, 0)', min: 0, max: 9}}} | replace min and max by bins",
+        "measure: {type: cox_regression, time: entry, event: died, bins: [0, 1e15], entry: 1, covariates: {male: male}} | shorten it",
         COX
             + "split_at: [surgery_date], covariates: {late: surgery_date > start_date + 30}} | use COALESCE",
         COX + "split_at: [entry + 1], covariates: {male: male}} | expected the name of a variable",

@@ -52,9 +52,9 @@ final class FitSummary {
   private static final double COHERENT_STEP = 2.2;
 
   /** The usual limit of the variance inflation factor. It only names the cause of a null. */
-private static final double MAX_VARIANCE_INFLATION = 10;
+  private static final double MAX_VARIANCE_INFLATION = 10;
 
-private static final int MAX_ITERATION_COUNT = 100;
+  private static final int MAX_ITERATION_COUNT = 100;
 
   private final Model model;
   private final ModelFit fit;
@@ -158,7 +158,11 @@ private static final int MAX_ITERATION_COUNT = 100;
       if (hasCoarseNumber) {
         failures.set(index, ModelFit.COARSE_NUMBER_VARIANCE);
       } else if (failures.get(index) == 0 && !isResolved) {
-        failures.set(index, !isIntercept && isCollinear(direction) ? ModelFit.COLLINEAR_VARIANCE : ModelFit.UNRESOLVED_VARIANCE);
+        failures.set(
+            index,
+            !isIntercept && isCollinear(direction)
+                ? ModelFit.COLLINEAR_VARIANCE
+                : ModelFit.UNRESOLVED_VARIANCE);
       }
     }
     boolean showsCovariance =
@@ -168,11 +172,14 @@ private static final int MAX_ITERATION_COUNT = 100;
   }
 
   private boolean isCollinear(RealVector direction) {
-  RealVector column = direction.unitVector();
-  return computeQuadraticForm(invertInformation(), column) * columnInformation.computeVariance(column) * totalWeight > MAX_VARIANCE_INFLATION;
-}
+    RealVector column = direction.unitVector();
+    return computeQuadraticForm(invertInformation(), column)
+            * columnInformation.computeVariance(column)
+            * totalWeight
+        > MAX_VARIANCE_INFLATION;
+  }
 
-/** Each of {@code failures} is 0, or the variance that stands for the cause of a null. */
+  /** Each of {@code failures} is 0, or the variance that stands for the cause of a null. */
   private double[] formatOutput(
       List<RealVector> outputs, List<Double> failures, boolean showsCovariance) {
     RealMatrix covariance = addBiases();

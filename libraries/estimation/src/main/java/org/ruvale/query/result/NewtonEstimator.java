@@ -52,12 +52,12 @@ final class NewtonEstimator {
       return "a number's min and max are so far apart that rounding hides its variation; narrow them"
           + " to its usual values, or give it bins";
     }
-if (variance == ModelFit.COLLINEAR_VARIANCE) {
-return "the term is collinear with others; drop one of them, or combine them";
-}
-if (variance == ModelFit.UNRESOLVED_VARIANCE) {
-return "the cohort is too small for this epsilon: the noise hides the term; use fewer covariates, or raise epsilon";
-}
+    if (variance == ModelFit.COLLINEAR_VARIANCE) {
+      return "the term is collinear with others; drop one of them, or combine them";
+    }
+    if (variance == ModelFit.UNRESOLVED_VARIANCE) {
+      return "the cohort is too small for this epsilon: the noise hides the term; use fewer covariates, or raise epsilon";
+    }
     return isNumber
         ? "the cohort is too small for this epsilon: too few persons are away from a bound, or have one of three values; narrow a"
             + " number's min and max to its usual values, or give it bins"

@@ -1,28 +1,28 @@
 package org.ruvale.query.result;
 
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.hipparchus.linear.MatrixUtils;
-import org.ruvale.query.measure.BoundedValue;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hipparchus.linear.ArrayRealVector;
 import org.hipparchus.linear.DiagonalMatrix;
+import org.hipparchus.linear.MatrixUtils;
 import org.hipparchus.linear.RealMatrix;
 import org.hipparchus.linear.RealVector;
 import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.disclosure.SegmentStatistics;
+import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Measure.Model;
 import org.ruvale.query.plan.Tabulation;
@@ -37,7 +37,7 @@ final class SegmentEstimator {
   private static final double MAX_OMITTED_DEVIATIONS = 1.5;
 
   /** A number has the level 1 for its coefficient, and 0 for its reference. */
-private record Level(int term, long level) {}
+  private record Level(int term, long level) {}
 
   private final Measure.SegmentRegression measure;
   private final Released released;
@@ -60,7 +60,9 @@ private record Level(int term, long level) {}
     patternLevels = Tabulation.listCells(layout.listFactors());
     interceptCount = measure.model() == Model.COX ? 0 : 1;
     for (int term = 0; term < measure.covariates().size(); term++) {
-      for (long level = 1; level <= measure.covariates().get(term).listCoefficientNames().size(); level++) {
+      for (long level = 1;
+          level <= measure.covariates().get(term).listCoefficientNames().size();
+          level++) {
         levels.add(new Level(term, level));
       }
     }
@@ -68,7 +70,9 @@ private record Level(int term, long level) {}
     fittedPatterns =
         listPatterns().stream()
             .filter(pattern ->
-                levels.stream().allMatch(x -> isNumber(x.term) || !hasLevel(pattern, x) || fittedLevels.contains(x)))
+                levels.stream()
+                    .allMatch(
+                        x -> isNumber(x.term) || !hasLevel(pattern, x) || fittedLevels.contains(x)))
             .toList();
   }
 
@@ -98,9 +102,15 @@ private record Level(int term, long level) {}
     if (fittedLevels.isEmpty()) {
       return findRareLevel(levels.getFirst());
     }
-    Map<List<Long>, List<Integer>> peers = fittedPatterns.stream().collect(Collectors.groupingBy(this::coarsenPattern));
-var table =
-        new SegmentTable(measure, cells, fittedPatterns.stream().map(x -> createPattern(x, requireNonNull(peers.get(coarsenPattern(x))))).toList());
+    Map<List<Long>, List<Integer>> peers =
+        fittedPatterns.stream().collect(Collectors.groupingBy(this::coarsenPattern));
+    var table =
+        new SegmentTable(
+            measure,
+            cells,
+            fittedPatterns.stream()
+                .map(x -> createPattern(x, requireNonNull(peers.get(coarsenPattern(x)))))
+                .toList());
     var omittedCells = new ArrayList<>(table.listUnfollowedCells());
     omittedCells.addAll(
         listEventCells(listPatterns().stream().filter(x -> !fittedPatterns.contains(x)).toList()));
@@ -127,14 +137,19 @@ var table =
                     : x < interceptCount ? 0 : findColumn(levels.get(x - interceptCount)))
             .toArray();
     RealMatrix jacobian = createJacobian();
-new RegressionFit(jacobian.operate(root.get().coefficients()).toArray(), jacobian.multiply(computeCovariance(root.get(), coarse.get(), events)).multiplyTransposed(jacobian),
+    new RegressionFit(
+            jacobian.operate(root.get().coefficients()).toArray(),
+            jacobian
+                .multiply(computeCovariance(root.get(), coarse.get(), events))
+                .multiplyTransposed(jacobian),
             shownIndexes)
         .writeFit(
             cell, RegressionFit.getRatioField(measure.model()), x -> causes.get(x).orElseThrow());
     if (!protectsPairs && cell.hasNonNull("covariance")) {
       cell.putNull("covariance");
       Estimates.appendNote(
-          cell, "covariance is null: some pair of levels or value of a number has too few events; merge levels");
+          cell,
+          "covariance is null: some pair of levels or value of a number has too few events; merge levels");
     }
     return Optional.empty();
   }
@@ -207,7 +222,9 @@ new RegressionFit(jacobian.operate(root.get().coefficients()).toArray(), jacobia
     return Optional.of(
         "the cohort is too small for this epsilon: %s of '%s' must have about %d %s; merge levels, or raise epsilon"
             .formatted(
-                isNumber(level.term) ? "the less frequent values" : level.level == 0 ? "the reference level" : "a level",
+                isNumber(level.term)
+                    ? "the less frequent values"
+                    : level.level == 0 ? "the reference level" : "a level",
                 measure.covariates().get(level.term).name(),
                 (long) Math.ceil(support.threshold()),
                 measure.time() == null ? "events and as many non-events" : "events"));
@@ -234,68 +251,88 @@ new RegressionFit(jacobian.operate(root.get().coefficients()).toArray(), jacobia
     return true;
   }
 
-  /** The variance factors are those of {@code peers}, since one value of a number has few events. */
-private SegmentTable.Pattern createPattern(int pattern, List<Integer> peers) {
+  /**
+   * The variance factors are those of {@code peers}, since one value of a number has few events.
+   */
+  private SegmentTable.Pattern createPattern(int pattern, List<Integer> peers) {
     RealVector design = new ArrayRealVector(interceptCount + fittedLevels.size(), 1);
     fittedLevels.forEach(
         level -> design.setEntry(findColumn(level), getDesignValue(pattern, level)));
     return new SegmentTable.Pattern(
-        pattern, design, cells.estimateVarianceFactor(listEventCells(peers)), measure.time() == null ? cells.estimateVarianceFactor(listNonEventCells(peers)) : 1);
-}
-
-/** A number is mapped to -1/2 to 1/2. */
-private double getDesignValue(int pattern, Level level) {
-  if (isNumber(level.term)) {
-    return (double) patternLevels.get(pattern)[level.term] / measure.covariates().get(level.term).value().range() - 0.5;
+        pattern,
+        design,
+        cells.estimateVarianceFactor(listEventCells(peers)),
+        measure.time() == null ? cells.estimateVarianceFactor(listNonEventCells(peers)) : 1);
   }
-  return hasLevel(pattern, level) ? 1 : 0;
-}
 
-/** Returns the map from the coefficients of the design to those in the numbers' own units. */
-private RealMatrix createJacobian() {
-  RealMatrix jacobian = MatrixUtils.createRealIdentityMatrix(interceptCount + fittedLevels.size());
-  for (Level level : fittedLevels) {
-    BoundedValue value = measure.covariates().get(level.term).value();
+  /** A number is mapped to -1/2 to 1/2. */
+  private double getDesignValue(int pattern, Level level) {
     if (isNumber(level.term)) {
-      int column = findColumn(level);
-      jacobian.setEntry(column, column, 1 / (value.range() * value.getStepSize()));
-      if (interceptCount > 0) {
-        jacobian.setEntry(0, column, -0.5 - (double) value.offset() / value.range());
+      return (double) patternLevels.get(pattern)[level.term]
+              / measure.covariates().get(level.term).value().range()
+          - 0.5;
+    }
+    return hasLevel(pattern, level) ? 1 : 0;
+  }
+
+  /** Returns the map from the coefficients of the design to those in the numbers' own units. */
+  private RealMatrix createJacobian() {
+    RealMatrix jacobian =
+        MatrixUtils.createRealIdentityMatrix(interceptCount + fittedLevels.size());
+    for (Level level : fittedLevels) {
+      BoundedValue value = measure.covariates().get(level.term).value();
+      if (isNumber(level.term)) {
+        int column = findColumn(level);
+        jacobian.setEntry(column, column, 1 / (value.range() * value.getStepSize()));
+        if (interceptCount > 0) {
+          jacobian.setEntry(0, column, -0.5 - (double) value.offset() / value.range());
+        }
       }
     }
+    return jacobian;
   }
-  return jacobian;
-}
 
-/** Returns the levels of a pattern, with the quarter of its range in place of each number. */
-private List<Long> coarsenPattern(int pattern) {
-  long[] values = patternLevels.get(pattern);
-  return IntStream.range(0, values.length)
-      .mapToObj(x -> isNumber(x) ? 4 * values[x] / (measure.covariates().get(x).value().range() + 1) : values[x])
-      .toList();
-}
+  /** Returns the levels of a pattern, with the quarter of its range in place of each number. */
+  private List<Long> coarsenPattern(int pattern) {
+    long[] values = patternLevels.get(pattern);
+    return IntStream.range(0, values.length)
+        .mapToObj(x ->
+            isNumber(x)
+                ? 4 * values[x] / (measure.covariates().get(x).value().range() + 1)
+                : values[x])
+        .toList();
+  }
 
-private boolean isNumber(int term) {
-  return measure.covariates().get(term).isNumber();
-}
+  private boolean isNumber(int term) {
+    return measure.covariates().get(term).isNumber();
+  }
 
   private int findColumn(Level level) {
     return interceptCount + fittedLevels.indexOf(level);
   }
 
   /** A number's support is that outside its most frequent value. */
-private Released.NoisyCount countSupport(Level level) {
-if (isNumber(level.term)) {
-  Map<Long, List<Integer>> byValue = listPatterns().stream().collect(Collectors.groupingBy(x -> patternLevels.get(x)[level.term], TreeMap::new, Collectors.toList()));
-  return Stream.<Function<List<Integer>, List<Integer>>>of(this::listEventCells, this::listNonEventCells)
-      .limit(measure.time() == null ? 2 : 1)
-      .map(listCells -> {
-        List<Integer> mode = Collections.max(byValue.values(), Comparator.comparingDouble(x -> cells.sumCells(listCells.apply(x)).count()));
-        return cells.countUnits(listCells.apply(listPatterns().stream().filter(x -> !mode.contains(x)).toList()));
-      })
-      .min(Comparator.comparingDouble(Released.NoisyCount::value))
-      .orElseThrow();
-}
+  private Released.NoisyCount countSupport(Level level) {
+    if (isNumber(level.term)) {
+      Map<Long, List<Integer>> byValue =
+          listPatterns().stream()
+              .collect(
+                  Collectors.groupingBy(
+                      x -> patternLevels.get(x)[level.term], TreeMap::new, Collectors.toList()));
+      return Stream.<Function<List<Integer>, List<Integer>>>of(
+              this::listEventCells, this::listNonEventCells)
+          .limit(measure.time() == null ? 2 : 1)
+          .map(listCells -> {
+            List<Integer> mode =
+                Collections.max(
+                    byValue.values(),
+                    Comparator.comparingDouble(x -> cells.sumCells(listCells.apply(x)).count()));
+            return cells.countUnits(
+                listCells.apply(listPatterns().stream().filter(x -> !mode.contains(x)).toList()));
+          })
+          .min(Comparator.comparingDouble(Released.NoisyCount::value))
+          .orElseThrow();
+    }
     return countSupport(listPatterns().stream().filter(x -> hasLevel(x, level)).toList());
   }
 
@@ -305,8 +342,7 @@ if (isNumber(level.term)) {
     if (measure.time() != null) {
       return events;
     }
-    Released.NoisyCount nonEvents =
-        cells.countUnits(listNonEventCells(patterns));
+    Released.NoisyCount nonEvents = cells.countUnits(listNonEventCells(patterns));
     return events.value() <= nonEvents.value() ? events : nonEvents;
   }
 
@@ -322,10 +358,10 @@ if (isNumber(level.term)) {
   }
 
   private List<Integer> listNonEventCells(List<Integer> patterns) {
-return patterns.stream().map(layout::getNonEventCell).toList();
-}
+    return patterns.stream().map(layout::getNonEventCell).toList();
+  }
 
-private List<Integer> listPatterns() {
+  private List<Integer> listPatterns() {
     return IntStream.range(0, patternLevels.size()).boxed().toList();
   }
 

@@ -25,8 +25,8 @@ final class SegmentTable {
    * A pattern of the covariates.
    *
    * @param eventFactor the {@link WeightedCells#estimateVarianceFactor} of its events
- * @param nonEventFactor that of its non-events, in a logistic model
- */
+   * @param nonEventFactor that of its non-events, in a logistic model
+   */
   record Pattern(int index, RealVector design, double eventFactor, double nonEventFactor) {}
 
   /** Consecutive intervals of one stratum: the noisy events, and each pattern's time in years. */
@@ -105,8 +105,7 @@ final class SegmentTable {
       equations.addInformation(
           pattern.design,
           total * mean * (1 - mean),
-          (1 - mean) * pattern.eventFactor
-              + mean * pattern.nonEventFactor);
+          (1 - mean) * pattern.eventFactor + mean * pattern.nonEventFactor);
       equations.addNoise(
           pattern.design,
           cells.getWeightVariance(eventCell) * (mean * mean + (1 - mean) * (1 - mean)));

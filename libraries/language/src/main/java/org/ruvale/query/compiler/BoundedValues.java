@@ -1,14 +1,15 @@
 package org.ruvale.query.compiler;
 
-import java.math.BigDecimal;
-import org.ruvale.query.expression.Expression;
-import org.ruvale.query.expression.Interval;
-import org.ruvale.query.measure.BoundedValue;
 import static org.ruvale.query.expression.Expressions.add;
 import static org.ruvale.query.expression.Expressions.clamp;
 import static org.ruvale.query.expression.Expressions.constant;
 import static org.ruvale.query.expression.Expressions.divide;
 import static org.ruvale.query.expression.Expressions.subtract;
+
+import java.math.BigDecimal;
+import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.Interval;
+import org.ruvale.query.measure.BoundedValue;
 
 /** Clamps a number to {@code min} and {@code max}. */
 final class BoundedValues {
@@ -50,5 +51,4 @@ final class BoundedValues {
     return new BoundedValue(
         subtract(value, constant(range.min())), range.max() - range.min(), range.min(), scale);
   }
-
 }

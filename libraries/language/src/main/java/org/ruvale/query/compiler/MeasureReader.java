@@ -3,12 +3,7 @@ package org.ruvale.query.compiler;
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.ruvale.query.expression.Expressions.add;
 import static org.ruvale.query.expression.Expressions.and;
-import static org.ruvale.query.expression.Expressions.clamp;
 import static org.ruvale.query.expression.Expressions.constant;
-import static org.ruvale.query.expression.Expressions.divide;
-import static org.ruvale.query.expression.Expressions.not;
-import static org.ruvale.query.expression.Expressions.or;
-import static org.ruvale.query.expression.Expressions.subtract;
 import static org.ruvale.query.plan.QueryLimits.MAX_BASELINE_INTERVALS;
 import static org.ruvale.query.plan.QueryLimits.MAX_COEFFICIENTS;
 import static org.ruvale.query.plan.QueryLimits.MAX_NEWTON_FITS;
@@ -19,12 +14,9 @@ import static org.ruvale.query.plan.QueryLimits.MAX_STRATA;
 import com.google.common.collect.ObjectArrays;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
-import org.ruvale.query.expression.Implications;
-import org.ruvale.query.expression.Interval;
 import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.Excess;
 import org.ruvale.query.measure.FollowUp;
@@ -40,8 +32,6 @@ import org.ruvale.query.syntax.DocumentNode;
 /** Reads one measure, and collects the conditions for a unit to take part in it. */
 final class MeasureReader {
 
-
-
   /** The largest table of covariate patterns that is preferred to passes over the units. */
   private static final int MAX_PATTERN_STATISTICS = 2_048;
 
@@ -50,7 +40,6 @@ final class MeasureReader {
 
   /** The groups' steps run one after another. */
   private static final int MAX_GROUPS_OF_STEPS_ON_TABLE = 4;
-
 
   private final PersonScope scope;
   private final Expression cohort;
@@ -69,7 +58,6 @@ final class MeasureReader {
   List<Expression> getConditions() {
     return conditions;
   }
-
 
   /** Returns null unless the measure has a {@code time} that can be null in the cohort. */
   Study.@Nullable NullTime getNullTime() {
@@ -98,11 +86,13 @@ final class MeasureReader {
       case "rate" -> readRate(checkMeasureFields(node, "event", "standardize", "weight"));
       case "mean" -> readMean(checkMeasureFields(node, "value", "min", "max", "weight"));
       case "quantiles" -> readQuantiles(checkMeasureFields(node, "value", "bins", "probabilities"));
-      case "incidence" -> times.readIncidence(checkMeasureFields(node, "time", "event", "max", "entry"));
+      case "incidence" ->
+          times.readIncidence(checkMeasureFields(node, "time", "event", "max", "entry"));
       case "survival" ->
           times.readSurvival(
               checkMeasureFields(
-                  node, "time", "event", "bins", "competing_event", "entry", "weight"), groupCount);
+                  node, "time", "event", "bins", "competing_event", "entry", "weight"),
+              groupCount);
       case "linear_regression" -> readLinear(checkMeasureFields(node, "outcome", "covariates"));
       case "logistic_regression" -> {
         checkMeasureFields(node, "outcome", "covariates", "weight");
@@ -183,9 +173,6 @@ final class MeasureReader {
     return WeightReader.readWeight(node, scope, conditions);
   }
 
-
-
-
   private Measure readSegments(
       DocumentNode node, Model model, Expression event, SegmentReader.@Nullable Times period) {
     return new SegmentReader(node, scope, getFacts(), conditions, this::readTerm)
@@ -195,7 +182,8 @@ final class MeasureReader {
   private List<Excess> readExcesses(DocumentNode node) {
     SqlValue value = scope.bindExpression(node.getField("value")).requireNumeric();
     BoundedValue clamped =
-        BoundedValues.bound(value, node.getField("min").readNumber(), node.getField("max").readNumber());
+        BoundedValues.bound(
+            value, node.getField("min").readNumber(), node.getField("max").readNumber());
     return Excesses.listExcesses(value, clamped, cohort);
   }
 
@@ -211,9 +199,6 @@ final class MeasureReader {
     }
     return Histograms.createQuantiles(bins, probabilities);
   }
-
-
-
 
   private Measure readLinear(DocumentNode node) {
     RegressionTerm outcome = readTerm("outcome", node.getField("outcome"));
@@ -277,8 +262,8 @@ final class MeasureReader {
             .reduce(followUp == null ? 2 : 4 * followUp.widths().size(), (a, b) -> a * b);
 
     if (followUp != null) {
-TimeReader.checkWidths(followUp.widths());
-}
+      TimeReader.checkWidths(followUp.widths());
+    }
     boolean usesTable =
         groupCount > MAX_NEWTON_FITS
             ? statisticCount <= MAX_STATISTICS
@@ -330,7 +315,6 @@ TimeReader.checkWidths(followUp.widths());
     return scope.bindCondition(measure.getField("event")).value();
   }
 
-
   private SqlValue readNumber(DocumentNode node) {
     SqlValue value = scope.bindNumeric(node);
     conditions.add(value.present());
@@ -343,11 +327,9 @@ TimeReader.checkWidths(followUp.widths());
     if (min.compareTo(max) >= 0) {
       throw node.createError("min (" + min + ") must be less than max (" + max + ")");
     }
-    return BoundedValues.limitPrecision(BoundedValues.bound(readNumber(node.getField("value")), min, max));
+    return BoundedValues.limitPrecision(
+        BoundedValues.bound(readNumber(node.getField("value")), min, max));
   }
-
-
-
 
   /** Accepts the fields that all measures have, and {@code names}. */
   private static DocumentNode checkMeasureFields(DocumentNode node, String... names) {

@@ -32,15 +32,15 @@ final class PersonScope extends Scope {
   }
 
   /** Binds a number, or a Boolean as 0 or 1. */
-SqlValue bindNumeric(DocumentNode node) {
-  SqlValue value = bindExpression(node);
-  if (value.type() == SqlType.DATE) {
-    throw node.createError("expected a number but found a date; subtract another date from it");
+  SqlValue bindNumeric(DocumentNode node) {
+    SqlValue value = bindExpression(node);
+    if (value.type() == SqlType.DATE) {
+      throw node.createError("expected a number but found a date; subtract another date from it");
+    }
+    return Errors.locate(node, value::requireNumeric);
   }
-  return Errors.locate(node, value::requireNumeric);
-}
 
-@Override
+  @Override
   SqlValue resolveName(String name) {
     return resolveVariable(name, false);
   }

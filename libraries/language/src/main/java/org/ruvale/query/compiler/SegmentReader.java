@@ -1,7 +1,5 @@
 package org.ruvale.query.compiler;
 
-import java.util.function.BiFunction;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
@@ -23,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,12 +54,16 @@ final class SegmentReader {
   private final PersonScope scope;
   private final Expression facts;
   private final List<Expression> conditions;
-private final BiFunction<String, DocumentNode, RegressionTerm> readNumber;
+  private final BiFunction<String, DocumentNode, RegressionTerm> readNumber;
 
   /** {@code conditions} receives the conditions for a unit to take part. */
   SegmentReader(
-      DocumentNode node, PersonScope scope, Expression facts, List<Expression> conditions, BiFunction<String, DocumentNode, RegressionTerm> readNumber) {
-this.readNumber = readNumber;
+      DocumentNode node,
+      PersonScope scope,
+      Expression facts,
+      List<Expression> conditions,
+      BiFunction<String, DocumentNode, RegressionTerm> readNumber) {
+    this.readNumber = readNumber;
     this.node = node;
     this.scope = scope;
     this.facts = facts;
@@ -121,7 +124,7 @@ this.readNumber = readNumber;
                 listSteps(times, splits, passed, model == Model.COX, event)));
       }
       time = createPersonTime(times, segments);
-TimeReader.checkWidths(time.widths());
+      TimeReader.checkWidths(time.widths());
     }
     return new Measure.SegmentRegression(
         model, covariates, strata, event, time, WeightReader.readWeight(node, scope, conditions));
@@ -145,11 +148,13 @@ TimeReader.checkWidths(time.widths());
   /** Returns the term in each of {@code scopes}, the first of which is that of the exit. */
   private List<RegressionTerm> readTerm(String name, DocumentNode term, List<PersonScope> scopes) {
     if (term.isMapping() && term.findField("min").or(() -> term.findField("max")).isPresent()) {
-RegressionTerm number = readNumber.apply(name, term);
-if (scopes.stream().map(x -> x.bindExpression(term.getField("value"))).distinct().count() > 1) {
-  throw term.createError("a covariate that changes at split_at must have levels; replace min and max by bins");
-}
-return Collections.nCopies(scopes.size(), number);
+      RegressionTerm number = readNumber.apply(name, term);
+      if (scopes.stream().map(x -> x.bindExpression(term.getField("value"))).distinct().count()
+          > 1) {
+        throw term.createError(
+            "a covariate that changes at split_at must have levels; replace min and max by bins");
+      }
+      return Collections.nCopies(scopes.size(), number);
     }
     List<Categorical> versions = scopes.stream().map(x -> Categorical.read(term, x)).toList();
     if (Set.copyOf(versions).size() == 1) {

@@ -1,5 +1,10 @@
 package org.ruvale.query.compiler;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static org.ruvale.query.expression.Expressions.and;
+import static org.ruvale.query.expression.Expressions.not;
+import static org.ruvale.query.expression.Expressions.or;
+
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
@@ -10,20 +15,16 @@ import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Study;
 import org.ruvale.query.measure.Weight;
 import org.ruvale.query.syntax.DocumentNode;
-import static com.google.common.base.Preconditions.checkArgument;
-import static org.ruvale.query.expression.Expressions.and;
-import static org.ruvale.query.expression.Expressions.not;
-import static org.ruvale.query.expression.Expressions.or;
 
 /** Reads the {@code time} and {@code entry} of one measure, and the measures without covariates. */
 final class TimeReader {
   /** The noise of each cell is propagated to each edge. */
   private static final int MAX_CURVE_BINS = 120;
 
-    /** The widest interval of a Poisson or Cox model, in time steps. */
+  /** The widest interval of a Poisson or Cox model, in time steps. */
   private static final long MAX_FOLLOW_UP_WIDTH = 1 << 24;
 
-private final PersonScope scope;
+  private final PersonScope scope;
   private final Expression cohort;
   private final List<Expression> conditions;
   private Study.@Nullable NullTime nullTime;
@@ -81,7 +82,8 @@ private final PersonScope scope;
               SqlOperators.findExtreme(List.of(time, SqlValue.ofLiteral(max)), false),
               SqlOperators.findExtreme(List.of(entry, SqlValue.ofLiteral(BigDecimal.ZERO)), true));
     }
-    return new Measure.Incidence(BoundedValues.bound(time, BigDecimal.ZERO, max), and(readEvent(node), observed));
+    return new Measure.Incidence(
+        BoundedValues.bound(time, BigDecimal.ZERO, max), and(readEvent(node), observed));
   }
 
   /** Leaves out the units whose time is before the first edge. */
@@ -95,7 +97,7 @@ private final PersonScope scope;
   /** Refuses a time that is null for every censored unit, which would leave only the events. */
   SqlValue readTime(DocumentNode measure) {
     SqlValue time = scope.bindNumeric(measure.getField("time"));
-conditions.add(time.present());
+    conditions.add(time.present());
     if (new NullTimes(scope.getDefinitions(), cohort)
         .excludesCensoredUnits(time.present(), readEvent(measure))) {
       throw measure
@@ -126,10 +128,13 @@ conditions.add(time.present());
   }
 
   static void checkWidths(List<Long> widths) {
-checkArgument(Collections.max(widths) <= MAX_FOLLOW_UP_WIDTH, "an interval has more than %s time steps; shorten it, or use fewer decimals", MAX_FOLLOW_UP_WIDTH);
-}
+    checkArgument(
+        Collections.max(widths) <= MAX_FOLLOW_UP_WIDTH,
+        "an interval has more than %s time steps; shorten it, or use fewer decimals",
+        MAX_FOLLOW_UP_WIDTH);
+  }
 
-/** Keeps the units with a null time, which are counted apart. */
+  /** Keeps the units with a null time, which are counted apart. */
   private void addTimeCondition(Expression condition) {
     conditions.add(nullTime == null ? condition : or(not(nullTime.hasTime()), condition));
   }

@@ -50,9 +50,9 @@ public record ModelFit(
   public static final double COARSE_NUMBER_VARIANCE = -3;
 
   /** The same, if the other terms explain most of the term. */
-public static final double COLLINEAR_VARIANCE = -4;
+  public static final double COLLINEAR_VARIANCE = -4;
 
-/** The largest {@link Term#range} of a number. */
+  /** The largest {@link Term#range} of a number. */
   public static final long MAX_NUMBER_RANGE = 1_023;
 
   /**

@@ -19,15 +19,18 @@ record DesignColumn(int keyIndex, String level, int numberIndex, double magnitud
     return keyIndex < 0 || stratum.keys().get(keyIndex).equals(level);
   }
 
-  /** Returns the column's value, if the keys of {@code stratum} are the factors, then the numbers. */
-double readValue(Stratum stratum, List<Term> terms) {
-  if (numberIndex > 0) {
-    return stratum.readNumber((int) terms.stream().filter(term -> !term.numeric()).count() + numberIndex - 1);
+  /**
+   * Returns the column's value, if the keys of {@code stratum} are the factors, then the numbers.
+   */
+  double readValue(Stratum stratum, List<Term> terms) {
+    if (numberIndex > 0) {
+      return stratum.readNumber(
+          (int) terms.stream().filter(term -> !term.numeric()).count() + numberIndex - 1);
+    }
+    return isActive(stratum) ? 1 : 0;
   }
-  return isActive(stratum) ? 1 : 0;
-}
 
-/** Returns a term's column; {@code terms} has all terms of the measure, in order. */
+  /** Returns a term's column; {@code terms} has all terms of the measure, in order. */
   static DesignColumn createColumn(Term term, String level, List<Term> terms) {
     int index =
         terms.stream().filter(other -> other.numeric() == term.numeric()).toList().indexOf(term);

@@ -221,8 +221,7 @@ record PatternRegressionMeasure(
       double[] design =
           columns.stream()
               .skip(isCox ? 1 : 0)
-              .mapToDouble(column ->
-                  column.readValue(stratum, terms))
+              .mapToDouble(column -> column.readValue(stratum, terms))
               .toArray();
       observations.add(
           new Observation(

@@ -1,11 +1,10 @@
 package org.ruvale.verification.oracle;
 
-import java.util.Comparator;
-
 import static java.util.stream.Collectors.joining;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -68,7 +67,8 @@ record SegmentRegressionMeasure(
                     RiskPeriod.translateTime(x, definition, expressions), RiskPeriod.NO_ENTRY)));
     var required = new ArrayList<>(List.of(period.requiredValue(), weight));
     for (int passed = 0; passed < 1 << splits.size(); passed++) {
-      for (Term term : plain.terms().stream().skip(1).sorted(Comparator.comparing(Term::numeric)).toList()) {
+      for (Term term :
+          plain.terms().stream().skip(1).sorted(Comparator.comparing(Term::numeric)).toList()) {
         String sql = term.sql();
         for (int split = 0; split < splits.size(); split++) {
           // A split that never happens gets a value for the subsets that the unit never reaches.
