@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CommandResult.runProgram;
@@ -75,16 +76,17 @@ class SiteRestoreTest {
       String withdrawal = "record_id,deleted\nr1,true\n";
       JsonNode receipt = ingestText(client, withdrawal);
       ingestText(client, "record_id\nr3\n");
+      client.optOutPatients("p1".getBytes(UTF_8), IngestOptions.DEFAULT);
       client.updatePolicy(policy -> policy.withArray("denied_projects").add("study"));
       Path segments = getDataDirectory(replicas.getFirst()).resolve("segments");
       TestCluster.waitUntil(
-          "the replica has its marker, three batches, their entries and the policy",
+          "the replica has its marker, three batches, their entries, the opt-out and the policy",
           TIMEOUT,
           () ->
               MoreFiles.listFiles(segments).stream()
                       .filter(file -> !file.toString().endsWith(".tmp"))
                       .count()
-                  == 8);
+                  == 9);
       Path siteBackup = cluster.directory.resolve("segment-backup");
       copyDirectory(segments, siteBackup);
 
@@ -174,6 +176,8 @@ class SiteRestoreTest {
       assertThat(client.fetchPolicy().path("denied_projects"))
           .map(JsonNode::asString)
           .containsExactlyInAnyOrder("study", "later");
+      assertThat(ingestText(client, "record_id,patient_id\nr5,p1\n").path("opted_out").asInt())
+          .isEqualTo(1);
       assertThat(client.fetchPolicy().path("mix_delay_seconds").asInt(-1)).isZero();
 
       client.updatePolicy(policy -> policy.putNull("denied_projects"));

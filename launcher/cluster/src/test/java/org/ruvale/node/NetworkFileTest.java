@@ -33,11 +33,16 @@ class NetworkFileTest {
   }
 
   @Test
-  void editedCodeListWaitsForARestartAndDoesNotHoldBackARemoval() throws IOException {
+  void editedColumnWaitsForARestartAndDoesNotHoldBackARemoval() throws IOException {
     NetworkEditor editor = new NetworkEditor(initial);
     editor.removeNode("gateway-2");
     ObjectNode edited = ConfigFiles.convertToTree(editor.build()).asObject();
-    edited.withObject("/dictionary/code_lists").putArray("heart_failure").add("I50");
+    edited
+        .withObject("/dictionary/columns/0")
+        .putArray("levels")
+        .add("male")
+        .add("female")
+        .add("other");
 
     installDescription(edited);
 
@@ -45,6 +50,33 @@ class NetworkFileTest {
     assertThat(network.get().dictionary()).isEqualTo(initial.dictionary());
     assertThat(network.needsRestart()).isTrue();
     assertThat(network.isRefused()).isFalse();
+  }
+
+  @Test
+  void addedColumnLevelAndCodeListNeedNoRestartButAnEditedListDoes() throws IOException {
+    ObjectNode edited = ConfigFiles.convertToTree(initial).asObject();
+    edited
+        .withArray("/dictionary/columns")
+        .addObject()
+        .put("name", "stage")
+        .put("kind", "category")
+        .putArray("levels")
+        .add("I");
+    edited.withObject("/dictionary/code_lists").putArray("heart_failure").add("I50");
+    installDescription(edited.put("version", initial.version() + 1));
+    edited
+        .withArray("/dictionary/columns/" + initial.dictionary().columns().size() + "/levels")
+        .add("II");
+    installDescription(edited.put("version", initial.version() + 2));
+
+    assertThat(network.get().dictionary().columns().getLast().levels()).containsExactly("I", "II");
+    assertThat(network.needsRestart()).isFalse();
+
+    edited.withArray("/dictionary/code_lists/heart_failure").add("I11");
+    installDescription(edited.put("version", initial.version() + 3));
+
+    assertThat(network.get().dictionary().codeLists().get("heart_failure")).containsExactly("I50");
+    assertThat(network.needsRestart()).isTrue();
   }
 
   @Test

@@ -207,7 +207,7 @@ class MixPolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 5000", "1, 1", "2, 51", "2, 100000"})
+  @CsvSource({"0, 5000", "1, 1", "2, 51", "2, 40000"})
   void missingCoverIsTheLeastThatAcknowledgesTheBatch(int site, long recordCount) {
     var policy = new MixPolicy(PUBLISHED, List.of());
     List<MixCounts> mix = new ArrayList<>(Collections.nCopies(3, new MixCounts(0, 0, 0)));
@@ -224,5 +224,11 @@ class MixPolicyTest {
       assertThat(policy.selectCoveredBatches(mix, candidates).get(site))
           .hasSize(coverCount == missingCount ? 1 : 0);
     }
+  }
+
+  @Test
+  void noCoverIsEnoughForThreeTimesASitesPublishedRecords() {
+    List<MixCounts> mix = Collections.nCopies(3, new MixCounts(0, 0, 0));
+    assertThat(new MixPolicy(PUBLISHED, List.of()).countMissingCover(mix, 2, 60_000)).isEmpty();
   }
 }
