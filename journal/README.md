@@ -40,6 +40,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Standby shares](decisions/standby-shares.md)
 - [Partitioned standby shares, for three or four operators](decisions/partitioned-standby-shares.md)
 - [Layouts on the workers' disks, and three replicas](decisions/worker-layouts.md)
+- [Reading OMOP and FHIR](decisions/omop-and-fhir-readers.md)
 - [Code systems and whole codes](decisions/code-systems.md)
 - [The order of records of one day](decisions/same-day-order.md)
 

@@ -82,6 +82,20 @@ class ReadersTest {
     assertThat(countPersons(diabetes, hasProcedure, hasDiabetes)).isEqualTo(20);
   }
 
+  @Test
+  void mistakenOptionsAreRefusedAndReplaceNoInput() throws Exception {
+    Path person = writeFile("other/person.csv", "person_id\n1\n");
+    Path cdm = person.getParent();
+
+    assertThat(runIngest(OMOP_SITE).exitStatus()).isEqualTo(2);
+    assertThat(runIngest(OMOP_SITE, "--omop", cdm).errorOutput()).contains("--identities none");
+    assertThat(
+            runIngest(OMOP_SITE, "--omop", cdm, "--identities", "none", "--rejects", person)
+                .errorOutput())
+        .contains("--rejects needs a file other than the input");
+    assertThat(person).hasContent("person_id\n1");
+  }
+
   /** Corrects 1 measurement, deletes 5, and makes 2 invalid. */
   private void checkSecondDayOfOmop(Object[] omop) throws Exception {
     assertThat(ingestInput(OMOP_SITE, omop).path("unchanged").asInt()).isEqualTo(2 * PERSON_COUNT);

@@ -16,10 +16,16 @@ import org.ruvale.readers.Conversion;
 import org.ruvale.readers.fhir.FhirReader;
 import org.ruvale.readers.omop.OmopReader;
 import org.ruvale.readers.table.PostgresLocation;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The inputs of {@code ingest} that the command converts to one file. */
 final class ReaderOptions {
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command;
+
   @Option(
       names = "--omop",
       paramLabel = "JDBC_URL_OR_DIRECTORY",
@@ -52,19 +58,25 @@ final class ReaderOptions {
 
   /** Returns whether a reader gives the input, and not {@code files}. */
   boolean checkInput(List<Path> files) {
-    checkArgument(
+    checkUsage(
         Stream.of(!files.isEmpty(), omopLocation != null, fhirDirectory != null)
                 .filter(isGiven -> isGiven)
                 .count()
             == 1,
         "give files, --omop or --fhir, and only one of these");
-    checkArgument(
+    checkUsage(
         (identities == null) == (omopLocation == null),
         "--omop and --identities go together; without a patient index, give --identities none");
-    checkArgument(
+    checkUsage(
         (earlierExports.isEmpty() && patientIdentifierSystem == null) || fhirDirectory != null,
         "--references and --patient-identifier need --fhir");
     return files.isEmpty();
+  }
+
+  private void checkUsage(boolean isValid, String message) {
+    if (!isValid) {
+      throw new ParameterException(command.commandLine(), message);
+    }
   }
 
   /** Refuses a rejects file that would replace an input. */

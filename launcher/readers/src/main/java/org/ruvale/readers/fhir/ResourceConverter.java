@@ -96,6 +96,7 @@ record ResourceConverter(
     String recordId = ResourceType.PATIENT.recordIdPrefix + id;
     String patientId = findPatientId(id, patient);
     if (patient.deceasedDateTime == null && !Boolean.TRUE.equals(patient.deceasedBoolean)) {
+      notes.countRow("living patients, which are withdrawals of a death that the site may have");
       writer.writeWithdrawal(line, recordId);
     } else if (patientId.isEmpty()) {
       writer.writeInvalidRow(line, recordId, NO_IDENTIFIER);
