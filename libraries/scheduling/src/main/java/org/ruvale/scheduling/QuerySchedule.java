@@ -7,11 +7,11 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.ruvale.scheduling.Lateness.Finish;
 
 /**
  * The leases of one query: events in, leases out. One thread uses it.
@@ -21,21 +21,6 @@ import java.util.function.UnaryOperator;
  * have each task once. See journal/decisions/task-scheduling.md.
  */
 public final class QuerySchedule {
-  /** A lease is late after this many times the duration of the query's median lease. */
-  private static final double LATE_DURATION_RATIO = 1.5;
-
-  /** Garbage collections and busy hosts delay a healthy lease by less. */
-  private static final double MIN_LATE_SECONDS = 0.3;
-
-  /** A hedge is older than most of its triple's work, and so takes at most this many durations. */
-  private static final double MAX_HEDGE_DURATION_RATIO = 2;
-
-  /**
-   * A triple is slow if a lease's progress leaves this many times the median lease's duration, or
-   * if its selection has taken as long.
-   */
-  private static final double SLOW_DURATION_RATIO = 2;
-
   /**
    * Backlogs differ by at most this many times a query's work, so one of two equal triples gets an
    * eighth of the tasks.
@@ -88,9 +73,6 @@ public final class QuerySchedule {
       return state == State.EVALUATED;
     }
   }
-
-  /** The first leases that have finished the current stage. */
-  private record Finish(double durationSeconds, int taskCount, double endShare) {}
 
   private record Choice(TripleGroup group, TaskDivision division) {}
 
@@ -276,48 +258,26 @@ public final class QuerySchedule {
     hedge.ifPresent(choice -> addLeases(choice, node.children, true, nowSeconds));
   }
 
-  /**
-   * Returns a hedge once the lease has more time left than that would need. It has as much left as
-   * it is late, unless its progress shows less. Also records whether its triple is slow.
-   */
+  /** Returns a hedge that would finish before the lease, and records whether its triple is slow. */
   private Optional<Choice> chooseLateHedge(
       Node node, Supplier<Optional<Choice>> chooseHedge, double nowSeconds) {
     int medianIndex = (roots.size() - 1) / 2;
     if (finishes.size() <= medianIndex) {
       return Optional.empty();
     }
-    Finish median = finishes.get(medianIndex);
-    double taskRatio = (double) node.lease.tasks().cardinality() / median.taskCount();
-    double expectedSeconds = median.durationSeconds() * Math.max(1, taskRatio);
-    double stageSeconds = computeStageSeconds(node, nowSeconds);
-    double selectionSeconds =
-        Math.min(stageSeconds, node.progress.computeSelectionSeconds(nowSeconds));
-    double slowSeconds =
-        node.progress.extrapolateSeconds(median.endShare()).orElse(selectionSeconds);
-    if (slowSeconds > MIN_LATE_SECONDS + SLOW_DURATION_RATIO * expectedSeconds) {
+    Lateness lateness =
+        Lateness.estimateLateness(
+            node.lease,
+            node.progress,
+            finishes.get(medianIndex),
+            computeStageSeconds(node, nowSeconds),
+            nowSeconds);
+    if (lateness.showsSlowTriple()) {
       loads.getSlowTriples().addTriple(node.lease.triple(), nowSeconds);
     }
-    double remainingSeconds =
-        Math.min(
-            node.progress.estimateRemainingSeconds(median.endShare(), nowSeconds),
-            stageSeconds - expectedSeconds);
-    return remainingSeconds
-            > Math.max(MIN_LATE_SECONDS, (LATE_DURATION_RATIO - 1) * expectedSeconds)
-        ? chooseHedge.get().filter(x -> estimateHedgeSeconds(x, expectedSeconds) < remainingSeconds)
+    return lateness.isLate()
+        ? chooseHedge.get().filter(x -> lateness.isHedgeFaster(x.division(), loads))
         : Optional.empty();
-  }
-
-  /**
-   * A price can understate a query's work severalfold, so the finished leases' duration counts too.
-   */
-  private double estimateHedgeSeconds(Choice choice, double expectedSeconds) {
-    Set<String> triples = choice.division().tasksByTriple().keySet();
-    double backlogSeconds =
-        triples.stream().mapToDouble(loads::estimateBacklogSeconds).max().orElseThrow();
-    return Math.min(
-        MAX_HEDGE_DURATION_RATIO * expectedSeconds,
-        Math.max(
-            choice.division().finishSeconds(), backlogSeconds + expectedSeconds / triples.size()));
   }
 
   private static List<TripleGroup> removeTriple(List<TripleGroup> groups, String triple) {
