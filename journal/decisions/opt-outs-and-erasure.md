@@ -39,6 +39,21 @@ Share masks depend on the plaintext. An operator that had cached a chunk would h
 **Linkers.** A request that named serials, or hastened their withdrawals, would single out the site. The shuffler waits until the usual rule has disclosed the withdrawals, and then has every linker compact every removed record.
 That rewrites nearly all shards, 32 GB at 42M records, at most once for each request, in the background. The time of the request says no more than the composition of a mix, which the threat model grants the linkers.
 
+## Cost
+
+CPU time of one replica's process with 1M rows of five columns, three runs each, on a machine that ran other work.
+
+| step | seconds |
+|---|---|
+| the whole table again | 3.8, 3.9, 3.9 |
+| the same as a snapshot that lacks 1,000 records | 7.4, 5.6, 4.7 |
+| the same file with 16,000 patients opted out | 5.2, 4.5, 4.7 |
+| and after their erasure | 5.6, 5.0, 4.8 |
+| finding those patients' 48,000 records | 1.5, 0.6, 0.9 |
+| rewriting the segments without their 96,000 rows | 1.1, in one run |
+
+The first run of a step includes its compilation. The linkers' compaction after an erasure was not measured at full size.
+
 ## Limits
 
 Erasing rows changes a site's name counts slightly, so a later relink can give a few other rows another frequency class. An erasure at an excluded site waits until the site is included again.
