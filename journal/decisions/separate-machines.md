@@ -222,3 +222,5 @@ Leased tasks, row owners and the cheaper load have never run above 42M records o
 within 1.5 times that of 42M, also with a worker lost and another slowed, and which step grows faster than the records? One machine holds 42M records at most.
 
 The smallest clusters that answer it are that of the target at 42M, with 100 sites, and one of ten times its machines. The first also rehearses the second. Workers join only after the load, which does not need them.
+
+Before the large run, a cluster of 2-core workers and 14M records asks what a query on 20 triples costs whatever its size, and why uneven links made the run at 42M collapse.
