@@ -39,6 +39,18 @@ class FailureDetectorTest {
   }
 
   @Test
+  void secondFalseAlarmGivesTheLargestTimeoutTemporarily() {
+    sendHeartbeats(1, 500);
+    sendHeartbeats(200, 100);
+    sendHeartbeats(1, 500);
+    sendHeartbeats(290, 100);
+    assertThat(detector.getTimeout()).hasSeconds(5);
+
+    sendHeartbeats(20, 100);
+    assertThat(detector.getTimeout()).hasMillis(450);
+  }
+
+  @Test
   void outagesAndUnwatchedTimeDoNotRaiseTheTimeout() {
     sendHeartbeats(1, 20_000);
     nanos += Duration.ofSeconds(3).toNanos();

@@ -27,6 +27,13 @@ final class BatchWindow {
   private static final Duration ROUND_DURATION = Duration.ofMillis(10);
 
   private static final double MAX_WINDOW_FACTOR = 3;
+  private static final double MIN_WINDOW_FACTOR = 0.25;
+
+  /**
+   * A standing queue that exceeds the path's delay by more shrinks the window. Each batch has its own TCP flows, and many flows
+   * overflow a link's buffer even at their least congestion windows.
+   */
+  private static final Duration MAX_QUEUEING_DELAY = Duration.ofMillis(30);
 
   /** The batches of the default window hold 18% of a heap of this size. */
   private static final double HEAP_BYTES_PER_WINDOW = 6.7e9;
@@ -114,6 +121,11 @@ final class BatchWindow {
   static double computeWindowFactor(LinkDelays delays, int shardCount, long heapBytes) {
     Duration idleDuration =
         delays.path().multipliedBy(2).dividedBy(Math.min(2, shardCount)).minus(delays.queueing());
+    if (idleDuration.plus(MAX_QUEUEING_DELAY).isNegative()) {
+      return Math.max(
+          MIN_WINDOW_FACTOR,
+          (double) MAX_QUEUEING_DELAY.toNanos() / (double) -idleDuration.toNanos());
+    }
     return Math.clamp(
         Math.min(
             1 + (double) idleDuration.toNanos() / (double) ROUND_DURATION.toNanos(),

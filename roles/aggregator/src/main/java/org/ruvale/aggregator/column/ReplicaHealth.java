@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.ruvale.config.NodeDescriptor;
+import org.ruvale.node.FalseAlarms;
 import org.ruvale.node.NodeContext;
 import org.ruvale.wire.NodeServiceGrpc;
 import org.ruvale.wire.NodeStatusRequest;
@@ -26,12 +27,14 @@ final class ReplicaHealth implements AutoCloseable {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
 
   private final NodeContext context;
+  private final FalseAlarms falseAlarms;
   private final Set<NodeDescriptor> probedReplicas = ConcurrentHashMap.newKeySet();
   private final Map<NodeDescriptor, ReplicaProbes> probesByReplica = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   ReplicaHealth(NodeContext context) {
     this.context = context;
+    falseAlarms = new FalseAlarms(context.ticker());
   }
 
   boolean isSuspected(NodeDescriptor replica) {
@@ -61,7 +64,7 @@ final class ReplicaHealth implements AutoCloseable {
   }
 
   private ReplicaProbes getProbes(NodeDescriptor replica) {
-    return probesByReplica.computeIfAbsent(replica, _ -> new ReplicaProbes(context.ticker()));
+    return probesByReplica.computeIfAbsent(replica, _ -> new ReplicaProbes(context.ticker(), falseAlarms));
   }
 
   private void probeUntilAnswered(NodeDescriptor replica) {

@@ -3,6 +3,7 @@ package org.ruvale.aggregator.column;
 import com.google.common.base.Ticker;
 import java.time.Duration;
 import org.ruvale.node.FailureDetector;
+import org.ruvale.node.FalseAlarms;
 
 /**
  * The probes of one site replica. Suspicion causes only a hedged request, so one late probe is
@@ -21,9 +22,10 @@ final class ReplicaProbes {
   private boolean suspected;
   private boolean disconnected;
 
-  ReplicaProbes(Ticker ticker) {
-    detector = new FailureDetector(MIN_FAILURE_TIMEOUT, MAX_FAILURE_TIMEOUT, ticker);
-    overdueDetector = new FailureDetector(MIN_OVERDUE_TIMEOUT, MAX_FAILURE_TIMEOUT, ticker);
+  /** {@code falseAlarms} are those of all replicas, since they share the worker's link. */
+  ReplicaProbes(Ticker ticker, FalseAlarms falseAlarms) {
+    detector = new FailureDetector(MIN_FAILURE_TIMEOUT, MAX_FAILURE_TIMEOUT, ticker, falseAlarms);
+    overdueDetector = new FailureDetector(MIN_OVERDUE_TIMEOUT, MAX_FAILURE_TIMEOUT, ticker, falseAlarms);
   }
 
   synchronized void startProbing() {

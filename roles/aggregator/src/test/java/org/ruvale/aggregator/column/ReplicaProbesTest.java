@@ -4,17 +4,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import org.junit.jupiter.api.Test;
+import org.ruvale.node.FalseAlarms;
 
 class ReplicaProbesTest {
   private long nowMillis;
-  private final ReplicaProbes probes =
-      new ReplicaProbes(
-          new Ticker() {
-            @Override
-            public long read() {
-              return nowMillis * 1_000_000;
-            }
-          });
+  private final Ticker ticker =
+      new Ticker() {
+        @Override
+        public long read() {
+          return nowMillis * 1_000_000;
+        }
+      };
+  private final FalseAlarms falseAlarms = new FalseAlarms(ticker);
+  private final ReplicaProbes probes = new ReplicaProbes(ticker, falseAlarms);
+
+  @Test
+  void lateAnswersOfOtherReplicasRaiseTheTimeout() {
+    for (int index = 0; index < 2; index++) {
+      ReplicaProbes other = new ReplicaProbes(ticker, falseAlarms);
+      other.startProbing();
+      nowMillis += 500;
+      other.recordAnswer();
+    }
+
+    assertThat(hasFailedAfterDelay(3900)).isFalse();
+    assertThat(hasFailedAfterDelay(4100)).isTrue();
+  }
 
   @Test
   void timeoutGrowsUnderCongestionAndDecaysWhileIdle() {
