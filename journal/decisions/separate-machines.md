@@ -224,3 +224,4 @@ within 1.5 times that of 42M, also with a worker lost and another slowed, and wh
 The smallest clusters that answer it are that of the target at 42M, with 100 sites, and one of ten times its machines. The first also rehearses the second. Workers join only after the load, which does not need them.
 
 Before the large run, a cluster of 2-core workers and 14M records asks what a query on 20 triples costs whatever its size, and why uneven links made the run at 42M collapse.
+A third, small cluster compares the remedy for that collapse with its parent commit, which needs a real bottleneck's losses.
