@@ -29,7 +29,7 @@ public final class FalseAlarms {
     lastAlarmNanos = nowNanos;
   }
 
-  synchronized boolean isCongested() {
+  public synchronized boolean isCongested() {
     return ticker.read() - congestedUntilNanos < 0;
   }
 }

@@ -26,6 +26,9 @@ final class ReplicaHealth implements AutoCloseable {
   private static final Duration LATER_PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
 
+  /** A site's failure stops all of its queries, so a worker whose own link is congested waits longer. */
+  private static final int CONGESTED_TIMEOUT_COUNT = 4;
+
   private final NodeContext context;
   private final FalseAlarms falseAlarms;
   private final Set<NodeDescriptor> probedReplicas = ConcurrentHashMap.newKeySet();
@@ -46,7 +49,7 @@ final class ReplicaHealth implements AutoCloseable {
   }
 
   boolean hasFailed(NodeDescriptor replica) {
-    return getProbes(replica).hasFailed();
+    return getProbes(replica).hasFailedAfter(falseAlarms.isCongested() ? CONGESTED_TIMEOUT_COUNT : 1);
   }
 
   /**

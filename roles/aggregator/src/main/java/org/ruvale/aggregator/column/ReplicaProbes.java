@@ -55,6 +55,10 @@ final class ReplicaProbes {
   }
 
   synchronized boolean hasFailed() {
-    return disconnected || (suspected && detector.hasTimedOut(1));
+    return hasFailedAfter(1);
+  }
+
+  synchronized boolean hasFailedAfter(int timeoutCount) {
+    return disconnected || (suspected && detector.hasTimedOut(timeoutCount));
   }
 }
