@@ -63,3 +63,25 @@ The [second run on separate machines](separate-machines.md#the-second-run) sent 
 
 In the last two rows, the workers with the window had run for only a minute, and the others for five. The window gained in one p99 of 30 queries, and lost in the case that it was built for.
 **It is removed.** Commit 533530b6 has it. These machines' shaper may have a shorter queue than the emulated link, which was not measured; a link with a deep buffer is the reason to try it again.
+
+## Uneven links
+
+With one triple's machines limited to 200 Mbit/s and the other's to 600, a network of 42M records and 100 sites answered 18 of 72 queries, at 0.22 a second.
+That is about 28% of what the links carry; the target is 85%. The faster triple's links were nearly full, mostly of attempts that were then abandoned.
+Healthy sites and workers were declared failed over 100 times in two minutes.
+
+**Wrong guess: a deep buffer.** UDP probes beside the load were never delayed by more than 110 ms, but up to 65% of them were lost on a link of 100 Mbit/s. These machines' packets have 60,000 bytes,
+so that link's buffer holds about ten, and BBR keeps four in flight for each of 20 to 70 flows. TCP's backoff then silences a heartbeat's connection for seconds. Packets of 1,500 bytes were not tried.
+
+The remedies were compared at 14M records and 30 sites, with limits of 100 and 300 Mbit/s, on the same 40 queries at 0.8 a second. The links carry about 0.9 a second.
+One run each, on restarted workers. **These answers were not checked.**
+
+| build | false failures | refused | p50, s | answers a second |
+|---|---|---|---|---|
+| before | 86 | 6 | 39 | 0.28 |
+| the largest timeout after two false alarms, and a smaller window of batches behind a long queue | 57 | 5 | 44 | 0.34 |
+| also the send window, with a floor of 20 Mbit/s and a target of 0.75 round trips | 54 | 0 | 40 | about 0.4 |
+| also four timeouts for a site while the worker's link is congested | 13 | 1 | 29 | 0.39 |
+
+The send window cut the probes' loss to at most 12%, but the links then stayed about half empty, and 34 of its 54 failures were sites'. It was not kept: it does not pace the sites, which send to a worker all at once, and it had cost time on even links.
+The other changes are kept; they were not run together without it. **The target is missed, at about 45%.** The next steps are to limit the sites that a worker reads at once, and to repeat this with small packets.

@@ -6,8 +6,8 @@ import java.time.Duration;
 /**
  * Decides from heartbeats whether a peer has failed. The timeout is a multiple of the longest
  * recent interval between them. So it stays short for a busy peer whose heartbeats are punctual,
- * and grows for one whose heartbeats are late, which a failover would only load further. After repeated
- * {@link FalseAlarms} it is the largest.
+ * and grows for one whose heartbeats are late, which a failover would only load further. After
+ * repeated {@link FalseAlarms} it is the largest.
  */
 public final class FailureDetector {
   private static final int TIMEOUT_PER_INTERVAL = 2;

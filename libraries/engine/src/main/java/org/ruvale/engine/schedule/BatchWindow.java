@@ -30,8 +30,8 @@ final class BatchWindow {
   private static final double MIN_WINDOW_FACTOR = 0.25;
 
   /**
-   * A standing queue that exceeds the path's delay by more shrinks the window. Each batch has its own TCP flows, and many flows
-   * overflow a link's buffer even at their least congestion windows.
+   * A standing queue that exceeds the path's delay by more shrinks the window. Each batch has its
+   * own TCP flows, and many flows overflow a link's buffer even at their least congestion windows.
    */
   private static final Duration MAX_QUEUEING_DELAY = Duration.ofMillis(30);
 

@@ -26,7 +26,10 @@ final class ReplicaHealth implements AutoCloseable {
   private static final Duration LATER_PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
 
-  /** A site's failure stops all of its queries, so a worker whose own link is congested waits longer. */
+  /**
+   * A site's failure stops all of its queries, so a worker whose own link is congested waits
+   * longer.
+   */
   private static final int CONGESTED_TIMEOUT_COUNT = 4;
 
   private final NodeContext context;
@@ -49,7 +52,8 @@ final class ReplicaHealth implements AutoCloseable {
   }
 
   boolean hasFailed(NodeDescriptor replica) {
-    return getProbes(replica).hasFailedAfter(falseAlarms.isCongested() ? CONGESTED_TIMEOUT_COUNT : 1);
+    return getProbes(replica)
+        .hasFailedAfter(falseAlarms.isCongested() ? CONGESTED_TIMEOUT_COUNT : 1);
   }
 
   /**
@@ -67,7 +71,8 @@ final class ReplicaHealth implements AutoCloseable {
   }
 
   private ReplicaProbes getProbes(NodeDescriptor replica) {
-    return probesByReplica.computeIfAbsent(replica, _ -> new ReplicaProbes(context.ticker(), falseAlarms));
+    return probesByReplica.computeIfAbsent(
+        replica, _ -> new ReplicaProbes(context.ticker(), falseAlarms));
   }
 
   private void probeUntilAnswered(NodeDescriptor replica) {

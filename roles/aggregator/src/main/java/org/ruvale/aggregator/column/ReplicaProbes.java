@@ -25,7 +25,8 @@ final class ReplicaProbes {
   /** {@code falseAlarms} are those of all replicas, since they share the worker's link. */
   ReplicaProbes(Ticker ticker, FalseAlarms falseAlarms) {
     detector = new FailureDetector(MIN_FAILURE_TIMEOUT, MAX_FAILURE_TIMEOUT, ticker, falseAlarms);
-    overdueDetector = new FailureDetector(MIN_OVERDUE_TIMEOUT, MAX_FAILURE_TIMEOUT, ticker, falseAlarms);
+    overdueDetector =
+        new FailureDetector(MIN_OVERDUE_TIMEOUT, MAX_FAILURE_TIMEOUT, ticker, falseAlarms);
   }
 
   synchronized void startProbing() {
