@@ -192,7 +192,7 @@ public record QueryService(
   private static Optional<ControlResponse> pollRun(
       CompletableFuture<ControlResponse> run, long timeoutNanos) {
     try {
-      return Optional.of(
+      return Optional.ofNullable(
           Uninterruptibles.getUninterruptibly(run, timeoutNanos, TimeUnit.NANOSECONDS));
     } catch (TimeoutException e) {
       return Optional.empty();

@@ -79,7 +79,7 @@ record OutageRunner(
     faults.restartExitedNodes(injection.listExpectedExits());
     history.printProgress("undone");
     if (kind.getRole() == Role.SITE && mode == FaultInjection.OutageMode.ROLLED_BACK) {
-      SiteUploader.recreateBatches(clients, organization);
+      SiteUploader.recreateBatches(clients, nodes.getFirst().getDescriptor());
     }
   }
 

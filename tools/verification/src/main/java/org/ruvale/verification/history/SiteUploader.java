@@ -18,6 +18,8 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.ruvale.client.IngestOptions;
+import org.ruvale.cluster.NodeMonitor;
+import org.ruvale.config.NodeDescriptor;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.shuffler.epoch.LinkageRegisters;
 import org.ruvale.synthetic.Population;
@@ -29,6 +31,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class SiteUploader {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RECREATION_TIMEOUT = Duration.ofSeconds(5);
   static final Duration LOAD_TIMEOUT = Duration.ofMinutes(20);
   private static final int MAX_ROW_COUNT = 400;
 
@@ -83,26 +86,42 @@ final class SiteUploader {
   }
 
   /**
-   * Sends the site's files again in their order, as docs/guides/restore.md tells the staff of a
-   * site whose disks have all returned to an older copy.
+   * Sends the files that {@code replica} lacks again, as docs/guides/restore.md tells the staff of
+   * a site whose disks have all returned to an older copy. A retry of the workload can send one
+   * first.
    */
-  static void recreateBatches(Clients clients, String site) throws InterruptedException {
+  static void recreateBatches(Clients clients, NodeDescriptor replica) throws InterruptedException {
     HistoryWriter history = clients.history();
-    List<Event.Upload> uploads = history.getHistory().listUploads(site);
-    for (Event.Upload upload : uploads.subList(1, uploads.size())) {
-      if (!Retries.waitUntil(
-          Workload.RECOVERY_TIMEOUT,
+    String site = replica.organization();
+    List<Event.Upload> batches =
+        history.getHistory().listUploads(site).stream()
+            .filter(upload -> upload.rowCount() > 0)
+            .toList();
+    for (int sequence = 1; sequence < batches.size(); sequence++) {
+      Event.Upload upload = batches.get(sequence);
+      int batchCount = sequence + 1;
+      Retries.Probe sendUnlessStored =
           () ->
-              clients
-                  .connectSite(site)
-                  .ingestBatch(
-                      readFile(history, upload), createOptions(upload, false, ATTEMPT_TIMEOUT))
-                  .isObject())) {
+              hasBatches(replica, batchCount)
+                  || clients
+                      .connectSite(site)
+                      .ingestBatch(
+                          readFile(history, upload),
+                          createOptions(upload, false, RECREATION_TIMEOUT))
+                      .isObject();
+      if (!Retries.waitUntil(Workload.RECOVERY_TIMEOUT, sendUnlessStored)) {
         history.appendFailure(
             "%s does not take its lost batch %d again".formatted(site, upload.index()));
         return;
       }
     }
+  }
+
+  private static boolean hasBatches(NodeDescriptor replica, int batchCount)
+      throws InterruptedException {
+    return NodeMonitor.fetchHealth(replica)
+        .filter(health -> health.at("/details/batch_count").asInt(0) >= batchCount)
+        .isPresent();
   }
 
   private static HttpRequest.BodyPublisher readFile(HistoryWriter history, Event.Upload upload)
