@@ -158,8 +158,9 @@ class RandomCommandsTest {
     if (request.getAdvanceRestore().getPhase() == Phase.COLLECTING && random.nextInt(8) > 0) {
       request.getAdvanceRestoreBuilder().setPhase(Phase.FINISHED);
     }
-    // A report ends the late entries of a skipped node.
-    if (request.hasReportRestore() && random.nextInt(10) > 0) {
+    // A report ends the late entries of a skipped node, and most witnesses halt control.
+    if ((request.hasReportRestore() && random.nextInt(10) > 0)
+        || (request.hasReportWitness() && random.nextInt(20) > 0)) {
       return createCommand();
     }
     if (request.hasAdvanceRestore()) {
