@@ -23,7 +23,9 @@ def run_part(name: str) -> pd.DataFrame:
     return client.run_query(query, epoch=epoch, timeout=600).frame
 
 
-def list_column(names: "pd.Series[str]", frame: pd.DataFrame, column: str, prefix: str = "") -> pd.DataFrame:
+def list_column(
+    names: "pd.Series[str]", frame: pd.DataFrame, column: str, prefix: str = ""
+) -> pd.DataFrame:
     lower, upper = frame[f"{prefix}lower_95"], frame[f"{prefix}upper_95"]
     return pd.DataFrame({"name": names, "estimate": frame[column], "lower": lower, "upper": upper})
 
@@ -41,15 +43,26 @@ counts, stages, ages, net, models = map(run_part, ["counts", "stages", "ages", "
 standardized = AGE_WEIGHTS @ net.survival
 margin = np.linalg.norm(AGE_WEIGHTS * (net.upper_95 - net.lower_95)) / 2
 tables = [
-    pd.DataFrame({"name": "persons " + counts.stage + " " + name_ages(counts), "estimate": counts["count"]}),
+    pd.DataFrame(
+        {"name": "persons " + counts.stage + " " + name_ages(counts), "estimate": counts["count"]}
+    ),
     list_column("survival " + stages.stage + " " + name_days(stages), stages, "survival"),
     list_column("survival " + ages.stage + " " + name_ages(ages), ages, "survival"),
     pd.DataFrame(
-        {"name": ["net survival"], "estimate": standardized, "lower": standardized - margin, "upper": standardized + margin}
+        {
+            "name": ["net survival"],
+            "estimate": standardized,
+            "lower": standardized - margin,
+            "upper": standardized + margin,
+        }
     ),
     list_column(models.measure + " " + models.term, models, "coefficient"),
 ]
 for cause in ["cancer_death", "other_death"]:
     curve = run_part(cause)
-    tables.append(list_column(f"{cause} " + name_days(curve), curve, "cumulative_incidence", "cumulative_incidence_"))
+    tables.append(
+        list_column(
+            f"{cause} " + name_days(curve), curve, "cumulative_incidence", "cumulative_incidence_"
+        )
+    )
 print(pd.concat(tables).to_json(orient="records"))

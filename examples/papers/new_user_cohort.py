@@ -35,7 +35,9 @@ def name_arms(frame: pd.DataFrame) -> "pd.Series[str]":
 model = run_part("propensity")
 scored = f"  score: {{predict: '{model.document['query_id']}'}}\n{COHORT}"
 tables = [
-    pd.DataFrame({"name": "attrition " + model.attrition.step, "estimate": model.attrition["count"]}),
+    pd.DataFrame(
+        {"name": "attrition " + model.attrition.step, "estimate": model.attrition["count"]}
+    ),
     list_column("propensity " + model.frame.term, model.frame, "coefficient"),
 ]
 
@@ -43,7 +45,9 @@ tables = [
 balance = run_part("balance", scored).measures
 for covariate, column in {"age": "mean", "diabetes": "rate", "kidney": "rate"}.items():
     before = balance[f"{covariate}_before"]
-    variances = before.standard_deviation**2 if column == "mean" else before.rate * (1 - before.rate)
+    variances = (
+        before.standard_deviation**2 if column == "mean" else before.rate * (1 - before.rate)
+    )
     for stage in ["before", "after"]:
         arms = balance[f"{covariate}_{stage}"]
         difference = (arms[column][1] - arms[column][0]) / np.sqrt(variances.mean())
@@ -67,12 +71,23 @@ margin = 1.96 * np.sqrt(
 calibrated = primary.coefficient - bias
 
 tables += [
-    list_column("score " + name_arms(scores) + " " + scores.probability.astype(str), scores, "quantile"),
-    list_column("survival " + name_arms(curves) + " " + curves.to.astype(int).astype(str), curves, "survival"),
+    list_column(
+        "score " + name_arms(scores) + " " + scores.probability.astype(str), scores, "quantile"
+    ),
+    list_column(
+        "survival " + name_arms(curves) + " " + curves.to.astype(int).astype(str),
+        curves,
+        "survival",
+    ),
     list_column("effect " + effects.measure, effects, "coefficient"),
     list_column("control " + controls.measure, controls, "coefficient"),
     pd.DataFrame(
-        {"name": "effect calibrated", "estimate": calibrated, "lower": calibrated - margin, "upper": calibrated + margin}
+        {
+            "name": "effect calibrated",
+            "estimate": calibrated,
+            "lower": calibrated - margin,
+            "upper": calibrated + margin,
+        }
     ),
 ]
 print(pd.concat(tables).to_json(orient="records"))
