@@ -21,7 +21,8 @@ cases$band <- ifelse(cases$elderly, "from 65", "under 65")
 
 list_survival <- function(name, rows, event, days = 730) {
   curve <- summary(survfit(Surv(rows$time, rows[[event]]) ~ 1), times = days)
-  data.frame(name, estimate = curve$surv, error = curve$std.err)
+  # An estimate needs enough events, and enough persons who are followed to its time.
+  data.frame(name, estimate = curve$surv, error = curve$std.err, events = pmin(curve$n.event, curve$n.risk))
 }
 
 list_hazard_ratios <- function(name, fit) {
