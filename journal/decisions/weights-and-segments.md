@@ -29,3 +29,10 @@ delayed entry and a treatment that starts during follow-up. The design is in [we
 
 The sandwich uses the squared weights of the events. The exact one needs each unit's squared cumulative hazard, which is a second round. In the test's design, the weighted Cox intervals had 0.88 to 1.30 times the error's width.
 
+
+## Measured
+
+`PapersTest` on 150,000 persons, for half of a budget of 10 in zCDP: the median interval of the new-user paper is 1.23 times as wide as R's on the pooled records, and that of the cancer paper 1.61 times.
+Three of the cancer paper's 27 estimates were null there; its 55 other deaths, for example, are under the threshold. Neither paper has been run on 18M persons.
+
+The planner estimates 29,000 gates for each record for 8 weighted Cox models by `for_each`, and 263,000 for 76, of a limit of 400,000. Those need a worker's heap of 1.2 GiB.
