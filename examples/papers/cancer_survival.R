@@ -1,21 +1,18 @@
 # Colorectal cancer survival by stage, after Araghi et al. (2021).
-# Usage: Rscript cancer_survival.R PROJECT. It spends half of the project's budget, and prints JSON.
-
-library(ruvale)
+# Usage: Rscript cancer_survival.R PROJECT [SHARE]. It spends that share of the budget, and prints JSON.
 
 script <- sub("--file=", "", grep("^--file=", commandArgs(), value = TRUE))
+source(file.path(dirname(script), "study.R"))
+
 # The International Cancer Survival Standard 1, below and from age 65.
 age_weights <- c(0.42, 0.58)
-
-client <- read_profile(commandArgs(trailingOnly = TRUE)[1])
-epoch <- fetch_latest_epoch(client)
 
 read_part <- function(name) {
   read_query(file.path(dirname(script), "cancer_survival", paste0(name, ".yaml")))
 }
 
 run_part <- function(name) {
-  run_query(client, c(read_part("cohort"), read_part(name)), epoch = epoch, timeout = 600)
+  submit_lines(c(read_part("cohort"), read_part(name)))
 }
 
 list_estimates <- function(name, estimate, lower = NA, upper = NA) {

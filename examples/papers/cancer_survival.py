@@ -1,26 +1,22 @@
 """Colorectal cancer survival by stage, after Araghi et al. (2021).
 
-Usage: python cancer_survival.py PROJECT. It spends half of the project's budget, and prints JSON.
+Usage: python cancer_survival.py PROJECT [SHARE]. It spends that share of the budget, and prints JSON.
 """
 
-import sys
 from pathlib import Path
 
 import numpy as np
 import pandas as pd
-import ruvale
+from study import submit_query
 
 QUERY_DIRECTORY = Path(__file__).parent / "cancer_survival"
 # The International Cancer Survival Standard 1, below and from age 65.
 AGE_WEIGHTS = np.array([0.42, 0.58])
 
-client = ruvale.Client.from_profile(sys.argv[1])
-epoch = client.fetch_latest_epoch()
-
 
 def run_part(name: str) -> pd.DataFrame:
     query = "".join((QUERY_DIRECTORY / f"{file}.yaml").read_text() for file in ["cohort", name])
-    return client.run_query(query, epoch=epoch, timeout=600).frame
+    return submit_query(query).frame
 
 
 def list_column(

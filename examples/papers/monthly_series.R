@@ -1,9 +1,9 @@
 # Monthly opioid prescribing, and its change at a policy's date, after Schaffer et al. (2024).
-# Usage: Rscript monthly_series.R PROJECT. It spends half of the project's budget, and prints JSON.
-
-library(ruvale)
+# Usage: Rscript monthly_series.R PROJECT [SHARE]. It spends that share of the budget, and prints JSON.
 
 script <- sub("--file=", "", grep("^--file=", commandArgs(), value = TRUE))
+source(file.path(dirname(script), "study.R"))
+
 definitions <- read_query(file.path(dirname(script), "monthly_series", "cohort.yaml"))
 policy_date <- "2024-07-01"
 cohorts <- c(
@@ -14,15 +14,12 @@ strata <- "{age: {value: age, bins: [18, 45, 65, 91]}, male: \"COALESCE(sex = 'm
 # The European Standard Population of 2013 from age 18, for each sex.
 weights <- "[34.7, 34.7, 26.5, 26.5, 19.5, 19.5]"
 
-client <- read_profile(commandArgs(trailingOnly = TRUE)[1])
-epoch <- fetch_latest_epoch(client)
-
 fetch_rates <- function(cohort, share, standardize = "", groups = "") {
   query <- c(
     definitions, paste("cohort:", cohorts[[cohort]]), paste("budget_share:", share), groups,
     sprintf("measure: {type: rate, event: prescribed%s}", standardize)
   )
-  run_query(client, query, epoch = epoch, timeout = 600)
+  submit_lines(query)
 }
 
 list_estimates <- function(name, rates) {

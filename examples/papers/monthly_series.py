@@ -1,14 +1,13 @@
 """Monthly opioid prescribing, and its change at a policy's date, after Schaffer et al. (2024).
 
-Usage: python monthly_series.py PROJECT. It spends half of the project's budget, and prints JSON.
+Usage: python monthly_series.py PROJECT [SHARE]. It spends that share of the budget, and prints JSON.
 """
 
-import sys
 from pathlib import Path
 
 import numpy as np
 import pandas as pd
-import ruvale
+from study import submit_query
 
 COHORT = (Path(__file__).parent / "monthly_series" / "cohort.yaml").read_text()
 POLICY_DATE = "2024-07-01"
@@ -21,14 +20,11 @@ STRATA = "{age: {value: age, bins: [18, 45, 65, 91]}, male: \"COALESCE(sex = 'ma
 # The European Standard Population of 2013 from age 18, for each sex.
 WEIGHTS = "[34.7, 34.7, 26.5, 26.5, 19.5, 19.5]"
 
-client = ruvale.Client.from_profile(sys.argv[1])
-epoch = client.fetch_latest_epoch()
-
 
 def fetch_rates(cohort: str, share: float, standardize: str = "", groups: str = "") -> pd.DataFrame:
     query = f"{COHORT}cohort: {COHORTS[cohort]}\nbudget_share: {share}\n{groups}\n"
     query += f"measure: {{type: rate, event: prescribed{standardize}}}"
-    return client.run_query(query, epoch=epoch, timeout=600).frame
+    return submit_query(query).frame
 
 
 def list_estimates(names: "pd.Series[str]", rates: pd.DataFrame) -> pd.DataFrame:

@@ -1,20 +1,17 @@
 # ACE inhibitors against calcium channel blockers in new users, after Schuemie et al. (2020).
-# Usage: Rscript new_user_cohort.R PROJECT. It spends half of the project's budget, and prints JSON.
-
-library(ruvale)
+# Usage: Rscript new_user_cohort.R PROJECT [SHARE]. It spends that share of the budget, and prints JSON.
 
 script <- sub("--file=", "", grep("^--file=", commandArgs(), value = TRUE))
-cohort <- "cohort: entry_date >= '2023-01-01' AND observation_end IS NOT NULL AND age >= 40"
+source(file.path(dirname(script), "study.R"))
 
-client <- read_profile(commandArgs(trailingOnly = TRUE)[1])
-epoch <- fetch_latest_epoch(client)
+cohort <- "cohort: entry_date >= '2023-01-01' AND observation_end IS NOT NULL AND age >= 40"
 
 read_part <- function(name) {
   read_query(file.path(dirname(script), "new_user_cohort", paste0(name, ".yaml")))
 }
 
 run_part <- function(name, additions = NULL) {
-  run_query(client, c(read_part("cohort"), additions, read_part(name)), epoch = epoch, timeout = 600)
+  submit_lines(c(read_part("cohort"), additions, read_part(name)))
 }
 
 list_estimates <- function(name, estimate, lower = NA, upper = NA) {

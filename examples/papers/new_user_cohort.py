@@ -1,25 +1,22 @@
 """ACE inhibitors against calcium channel blockers in new users, after Schuemie et al. (2020).
 
-Usage: python new_user_cohort.py PROJECT. It spends half of the project's budget, and prints JSON.
+Usage: python new_user_cohort.py PROJECT [SHARE]. It spends that share of the budget, and prints JSON.
 """
 
-import sys
 from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import ruvale
+from study import submit_query
 
 QUERY_DIRECTORY = Path(__file__).parent / "new_user_cohort"
 COHORT = "cohort: entry_date >= '2023-01-01' AND observation_end IS NOT NULL AND age >= 40\n"
 
-client = ruvale.Client.from_profile(sys.argv[1])
-epoch = client.fetch_latest_epoch()
-
 
 def run_part(name: str, additions: str = "") -> ruvale.Result:
     cohort, part = [(QUERY_DIRECTORY / f"{file}.yaml").read_text() for file in ["cohort", name]]
-    return client.run_query(cohort + additions + part, epoch=epoch, timeout=600)
+    return submit_query(cohort + additions + part)
 
 
 def list_column(names: "pd.Series[str]", frame: pd.DataFrame, column: str) -> pd.DataFrame:

@@ -1,18 +1,15 @@
 # Risk-standardized readmission after heart failure, by hospital, after Keenan et al. (2008).
-# Usage: Rscript readmission.R PROJECT. It spends half of the project's budget, and prints JSON.
-
-library(ruvale)
+# Usage: Rscript readmission.R PROJECT [SHARE]. It spends that share of the budget, and prints JSON.
 
 script <- sub("--file=", "", grep("^--file=", commandArgs(), value = TRUE))
-risk_group_count <- 10
+source(file.path(dirname(script), "study.R"))
 
-client <- read_profile(commandArgs(trailingOnly = TRUE)[1])
-epoch <- fetch_latest_epoch(client)
+risk_group_count <- 10
 
 read_part <- function(name) read_query(file.path(dirname(script), "readmission", name))
 
 run_with_cohort <- function(...) {
-  run_query(client, c(read_part("cohort.yaml"), ...), epoch = epoch, timeout = 600)
+  submit_lines(c(read_part("cohort.yaml"), ...))
 }
 
 list_estimates <- function(name, estimate, lower = NA, upper = NA) {

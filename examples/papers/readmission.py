@@ -1,26 +1,23 @@
 """Risk-standardized readmission after heart failure, by hospital, after Keenan et al. (2008).
 
-Usage: python readmission.py PROJECT. It spends half of the project's budget, and prints JSON.
+Usage: python readmission.py PROJECT [SHARE]. It spends that share of the budget, and prints JSON.
 """
 
-import sys
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pandas as pd
 import ruvale
+from study import submit_query
 
 DIRECTORY = Path(__file__).parent / "readmission"
 RISK_GROUP_COUNT = 10
 
-client = ruvale.Client.from_profile(sys.argv[1])
-epoch = client.fetch_latest_epoch()
-
 
 def run_query(fields: str) -> ruvale.Result:
     query = (DIRECTORY / "cohort.yaml").read_text() + fields
-    return client.run_query(query, epoch=epoch, timeout=600)
+    return submit_query(query)
 
 
 def list_estimates(

@@ -37,6 +37,9 @@ They leave out the sites' evaluation of 72 one-bit columns, their replication, a
 Of the 1,673 MB, the records take 1,041 and the tally 620. The least that this design could send for the records is one bit for each further slot, period and `exists`, which is 215 MB, and about five for each person and period,
 for the cohort and the masks of three planes, which is 405 MB. Selecting the sex and the birth month takes about 180 MB.
 
+On a local cluster with 1M persons and 2.3M records at three sites, at a load average of 95, the third such query with a new code took 3.5 core-s at the aggregators and 2.0 at the sites, with TLS.
+Eighteen times that is 100 core-s, or 3.1 s on 32 cores. It is an extrapolation, which counts the fixed costs 18 times; the full size was not run.
+
 A first measurement showed 77 MB. The benchmark's sample had no birth months, so its selection kept nobody.
 
 ## Age on a date
@@ -63,7 +66,9 @@ The identity lowered the case of `anchor`, which would have given the variables 
 
 A chain of variables finds only the first three visits, and not any three within a year. That needed an aggregate, `min_span`.
 
-## Faults that the random queries found
+## Faults found on the way
 
 - An incidence whose `time` is the period's length was withheld, because a time with few values can count the persons who have one of them. A time that reads only the period is public in each cell.
+- A cohort that required a variable around an anchor was not compacted, because the selection did not follow the anchor's own conditions.
+- The papers passed their test, but a default network refused them: the test cluster has no limit for one query's cost. They now take their share of the budget as an argument.
 - `QueryCircuitTest` compared the message sizes of two different layouts. It passed only while no plan had a gate count that depends on the unused lanes, which are public.

@@ -174,7 +174,7 @@ class PapersTest {
   private static Map<String, JsonNode> runScript(
       List<String> interpreter, String script, String project) throws Exception {
     var command = new ArrayList<>(interpreter);
-    command.addAll(List.of(ROOT + "/examples/papers/" + script, project));
+    command.addAll(List.of(ROOT + "/examples/papers/" + script, project, "0.5"));
     var builder = new ProcessBuilder(command);
     Map<String, String> environment = builder.environment();
     environment.keySet().removeIf(name -> name.matches("(?i).*_proxy"));

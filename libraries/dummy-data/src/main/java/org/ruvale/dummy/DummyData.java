@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.expression.ColumnEncoding;
+import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.ExpressionProgram;
 import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.query.result.ResultBuilder;
@@ -77,8 +78,18 @@ public final class DummyData {
 
   /** The standard population has no record of an event type. */
   private static PopulationProfile chooseProfile(CompiledQuery query) {
-    return DataDictionary.EVENT_TYPES.stream()
-            .anyMatch(type -> query.canonicalText().contains("'" + type + "'"))
+    // Such a text can also be a label, in a plan whose record_type lacks the event types.
+    Expression eventType =
+        ColumnEncoding.createValueInput(
+            DataDictionary.DEFAULT
+                .withEventTypes()
+                .findColumn(DataDictionary.RECORD_TYPE)
+                .orElseThrow());
+    List<Expression> columns =
+        query.plan().columns().stream().map(RecordExpression::expression).toList();
+    return Expression.listInputs(columns).contains(eventType)
+            && DataDictionary.EVENT_TYPES.stream()
+                .anyMatch(type -> query.canonicalText().contains("'" + type + "'"))
         ? PopulationProfile.STUDIES
         : PopulationProfile.STANDARD;
   }

@@ -79,6 +79,12 @@ class DummyDataTest {
         .allMatch(rate -> rate.asDouble() > 0.005 && rate.asDouble() < 0.04);
   }
 
+  @Test
+  void labelThatIsAnEventTypeKeepsTheStandardPopulation() {
+    assertThat(countPersons("record_type = 'death' AND COALESCE(sex, 'drug') <> 'drug'"))
+        .isEqualTo(countPersons("record_type = 'death' AND sex IS NOT NULL"));
+  }
+
   /** A suppressed count is 0. */
   private static long countPersons(String condition) {
     String query =
