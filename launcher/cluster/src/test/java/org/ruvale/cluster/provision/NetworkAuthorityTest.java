@@ -75,7 +75,9 @@ class NetworkAuthorityTest {
     String description = Files.readString(authority.getNetworkFile());
     assertThatThrownBy(() -> admitRequests(prepareNodes("south", Role.SITE, 1)))
         .hasMessageContaining("site south needs two replicas");
-    assertThatThrownBy(() -> admitRequests(prepareNodes("d", Role.AGGREGATOR, 1)))
+    assertThatThrownBy(() ->
+            authority.editNetwork(
+                editor -> List.of("a-1", "a-2", "a-3").forEach(editor::removeNode)))
         .hasMessageContaining("three organizations");
     assertThatThrownBy(() -> authority.editNetwork(editor -> editor.removeNode("linking-1")))
         .hasMessageContaining("2 linker nodes");
