@@ -198,6 +198,19 @@ Seed 5101 at cccf53cf, with all kinds of fault: 48 faults, 19 epochs, 156 batche
 It ran beside the full test run, at a load average of up to 138, and 361 of its 729 queries were refused, 265 of them in bursts.
 No run on an idle machine shows how many of those refusals are the scheduler's.
 
+## Outages of whole organizations
+
+`--outages` adds a check of availability. It needs new work that both begins and ends within the outage, since a stored result or an earlier batch proves nothing. All runs had 5,000 persons and `--burst 20`,
+on a shared machine at a load average of 70 to 140, so their waits are high.
+
+Seed 1, with three sites and three operators, had 18 outages, 38 epochs, 671 batches, 1,277 results and 1,622 retries. It broke no promise of results, batches, disclosure or separation. It found three things:
+
+| finding | cause | change |
+|---|---|---|
+| Queries waited up to 15.9 s while a gateway was cut off | It still answered pings, and waited for control's timeout of 15 s | It refuses after 2.5 s without control, and clients fail over |
+| In five of six outages of a site, no batch was acknowledged for 90 s | The other two sites did not cover each other, so the check demanded what the mix rule forbids | A known issue. The runs now have five sites, and the check requires acknowledgements if four can send |
+| A site on old disks did not recover | The recorder sent a file that a retry had already recreated, which the site refuses until it is complete. The site recovered once it got the remaining files | The recorder and the runbook follow `batch_count` |
+
 ## Seeds that failed
 
 Run these again after a change to the code that they name.

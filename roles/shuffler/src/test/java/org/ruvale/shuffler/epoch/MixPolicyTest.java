@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.shuffler.epoch.MixPolicy.Candidate;
 
 class MixPolicyTest {
@@ -230,5 +231,18 @@ class MixPolicyTest {
   void noCoverIsEnoughForThreeTimesASitesPublishedRecords() {
     List<MixCounts> mix = Collections.nCopies(3, new MixCounts(0, 0, 0));
     assertThat(new MixPolicy(PUBLISHED, List.of()).countMissingCover(mix, 2, 60_000)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A site's usual odds include the records of a site that is down",
+      withExceptions = AssertionError.class)
+  void usualBatchesAreAcknowledgedWhileTheLargestOfThreeSitesIsDown() {
+    List<List<Candidate>> selection =
+        new MixPolicy(new long[] {610_000, 290_000, 100_000}, List.of())
+            .selectCoveredBatches(
+                Collections.nCopies(3, MixCounts.ZERO),
+                List.of(List.of(), List.of(createBatch(0, 290)), List.of(createBatch(0, 100))));
+    assertThat(selection).map(List::size).containsExactly(0, 1, 1);
   }
 }
