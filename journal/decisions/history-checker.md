@@ -211,6 +211,11 @@ Seed 1, with three sites and three operators, had 18 outages, 38 epochs, 671 bat
 | In five of six outages of a site, no batch was acknowledged for 90 s | The other two sites did not cover each other, so the check demanded what the mix rule forbids | A known issue. The runs now have five sites, and the check requires acknowledgements if four can send |
 | A site on old disks did not recover | The recorder sent a file that a retry had already recreated, which the site refuses until it is complete. The site recovered once it got the remaining files | The recorder and the runbook follow `batch_count` |
 
+Five sites were a wrong guess. With seed 3, the largest had 42% of the records, and again nothing was acknowledged during its outage of 90 s; the run was stopped there. What counts is the share: the others' limits must add up to
+the whole mix, and corrections are no cover. The check was left to fail. A fix must change the rule, for example to odds among the sites that are up, which tells the linker more.
+
+Seed 2 had five sites and four operators. No query was refused for a failure while an operator was cut off, killed or on old disks, and the longest wait was 2.7 s. With a gateway cut off it was 4.2 s.
+
 ## Seeds that failed
 
 Run these again after a change to the code that they name.
