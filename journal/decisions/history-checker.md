@@ -214,7 +214,7 @@ Seed 1, with three sites and three operators, had 18 outages, 38 epochs, 671 bat
 Five sites were a wrong guess. With seed 3, the largest had 42% of the records, and again nothing was acknowledged during its outage of 90 s; the run was stopped there. What counts is the share: the others' limits must add up to
 the whole mix, and corrections are no cover. The check was left to fail. A fix must change the rule, for example to odds among the sites that are up, which tells the linker more.
 
-Seed 2 had five sites and four operators. No query was refused for a failure while an operator was cut off, killed or on old disks, and the longest wait was 2.7 s. With a gateway cut off it was 4.2 s.
+Seed 2 had five sites and four operators. No query was refused for a failure while an operator was cut off, killed or on old disks, and the longest wait was 2.7 s. With a gateway cut off it was 4.5 s. Its 210 results broke no promise.
 
 ## Seeds that failed
 
