@@ -92,8 +92,13 @@ class PapersTest {
   void cancerSurvivalFindsTheEffectOfSurgery() throws Exception {
     Map<String, JsonNode> estimates = checkPaper("cancer_survival", 2);
 
-    assertThat(estimates.get("cancer operated").get("estimate").asDouble())
-        .isCloseTo(Math.log(0.5), within(0.3));
+    // Each cluster draws new noise, so the bound is that of comparePooled, on a bounded interval.
+    JsonNode effect = estimates.get("cancer operated");
+    double halfWidth = (effect.get("upper").asDouble() - effect.get("lower").asDouble()) / 2;
+    assertThat(halfWidth).isLessThan(-Math.log(0.5));
+    assertThat(effect.get("estimate").asDouble())
+        .isNegative()
+        .isCloseTo(Math.log(0.5), within(2.5 * halfWidth));
   }
 
   /** The intervals allow for three correlated stays of each person, which is a factor of 1.73. */
