@@ -176,8 +176,12 @@ class SiteRestoreTest {
       assertThat(client.fetchPolicy().path("denied_projects"))
           .map(JsonNode::asString)
           .containsExactlyInAnyOrder("study", "later");
-      assertThat(ingestText(client, "record_id,patient_id\nr5,p1\n").path("opted_out").asInt())
-          .isEqualTo(1);
+      // Nothing is committed while the restore collects its reports.
+      JsonNode preview =
+          client.ingestBatch(
+              BodyPublishers.ofString("record_id,patient_id\nr5,p1\n"),
+              new IngestOptions(null, true, false, TIMEOUT, List.of()));
+      assertThat(preview.path("opted_out").asInt()).isEqualTo(1);
       assertThat(client.fetchPolicy().path("mix_delay_seconds").asInt(-1)).isZero();
 
       client.updatePolicy(policy -> policy.putNull("denied_projects"));
