@@ -69,7 +69,8 @@ public final class NetworkOrders {
             .build());
   }
 
-  private static NetworkOrder getOrder(NetworkState state) {
+  /** Returns the order in {@code state}, which is empty until control has recorded one. */
+  public static NetworkOrder getOrder(NetworkState state) {
     return state.parseRegister(REGISTER_KEY, NetworkOrder.parser());
   }
 

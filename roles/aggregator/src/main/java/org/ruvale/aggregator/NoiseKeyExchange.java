@@ -5,6 +5,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.NetworkOrders;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.engine.NoiseKeySource;
 import org.ruvale.mpc.party.PairKeys;
@@ -66,7 +67,7 @@ final class NoiseKeyExchange implements NoiseKeySource, AutoCloseable {
 
   private void updateRegister(NetworkState state) {
     AggregatorNoiseKeys current = state.parseRegister(REGISTER_KEY, AggregatorNoiseKeys.parser());
-    AggregatorNoiseKeys next = store.exchangeKeys(current);
+    AggregatorNoiseKeys next = store.exchangeKeys(current, NetworkOrders.getOrder(state));
     if (next.getKeysCount() > current.getKeysCount()) {
       long version = state.findRegister(REGISTER_KEY).map(ControlRegister::getVersion).orElse(0L);
       try {

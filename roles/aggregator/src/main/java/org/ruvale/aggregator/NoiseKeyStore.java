@@ -2,9 +2,12 @@ package org.ruvale.aggregator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.Table;
 import com.google.common.hash.Hashing;
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.subtle.Bytes;
@@ -13,10 +16,10 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.ruvale.config.AggregatorOperators;
 import org.ruvale.config.Committee;
@@ -28,6 +31,7 @@ import org.ruvale.mpc.party.Peer;
 import org.ruvale.security.OrganizationKeys;
 import org.ruvale.wire.AggregatorNoiseKeys;
 import org.ruvale.wire.AggregatorNoiseKeys.WrappedKey;
+import org.ruvale.wire.NetworkOrder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +53,13 @@ final class NoiseKeyStore {
   private final Supplier<NetworkConfig> network;
   private final Path file;
   private final int shareIndex;
-  private final Map<String, byte[]> secretsByName = new ConcurrentHashMap<>();
+  private final boolean isFounder;
+  private final ChecksummedSecrets secrets;
+
+  /** By recipient and name, each entry that the register has had, also before a restore. */
+  private final Table<String, String, WrappedKey> knownEntries = HashBasedTable.create();
+
+  private final Set<String> refusedRecipients = new HashSet<>();
   private int storedCount;
 
   NoiseKeyStore(
@@ -57,31 +67,40 @@ final class NoiseKeyStore {
       OrganizationKeys organizationKeys,
       Supplier<NetworkConfig> network,
       Path dataDirectory) {
+    this(operator, organizationKeys, network, dataDirectory, new ChecksummedSecrets());
+  }
+
+  @VisibleForTesting
+  NoiseKeyStore(
+      String operator,
+      OrganizationKeys organizationKeys,
+      Supplier<NetworkConfig> network,
+      Path dataDirectory,
+      ChecksummedSecrets secrets) {
     this.operator = operator;
     this.organizationKeys = organizationKeys;
     this.network = network;
+    this.secrets = secrets;
     file = dataDirectory.resolve(FILE_NAME);
     shareIndex = network.get().getOperators().getShareIndex(operator);
-    if (network.get().aggregatorOperators().indexOf(operator) == shareIndex) {
-      secretsByName.put(
-          getKeyName(shareIndex),
-          organizationKeys
-              .deriveKey("operator noise key")
-              .toByteArray(InsecureSecretKeyAccess.get()));
-    }
+    isFounder = network.get().aggregatorOperators().indexOf(operator) == shareIndex;
+    deriveFounderKey();
     try {
       if (Files.exists(file)) {
-        unwrapSecrets(AggregatorNoiseKeys.parseFrom(Files.readAllBytes(file)));
+        readEntries(AggregatorNoiseKeys.parseFrom(Files.readAllBytes(file)));
       }
     } catch (IOException | ConfigException e) {
       LOGGER.warn("replacing the unreadable file {}: {}", file, e.getMessage());
     }
   }
 
-  /** Returns both keys, or none until they have been wrapped to this operator. */
+  /**
+   * Returns both keys, or none until they have been wrapped to this operator. A key with a wrong
+   * checksum is absent until the next {@link #exchangeKeys}.
+   */
   Optional<PairKeys> findKeys() {
-    byte[] own = secretsByName.get(getKeyName(shareIndex));
-    byte[] previous = secretsByName.get(getKeyName(Peer.PREVIOUS.getIndex(shareIndex)));
+    byte[] own = secrets.findSecret(getKeyName(shareIndex));
+    byte[] previous = secrets.findSecret(getKeyName(Peer.PREVIOUS.getIndex(shareIndex)));
     return own == null || previous == null
         ? Optional.empty()
         : Optional.of(new PairKeys(own, previous));
@@ -89,9 +108,12 @@ final class NoiseKeyStore {
 
   /**
    * Takes this operator's secrets from {@code register}, and returns it with what it should add.
+   *
+   * @param order from the same state of control as {@code register}
    */
-  synchronized AggregatorNoiseKeys exchangeKeys(AggregatorNoiseKeys register) {
-    unwrapSecrets(register);
+  synchronized AggregatorNoiseKeys exchangeKeys(AggregatorNoiseKeys register, NetworkOrder order) {
+    deriveFounderKey();
+    readEntries(register);
     NetworkConfig config = network.get();
     AggregatorOperators operators = config.getOperators();
     Multimap<String, String> recipientsByName = LinkedHashMultimap.create();
@@ -103,7 +125,7 @@ final class NoiseKeyStore {
       recipientsByName.putAll(keyName, holders);
       if (others.size() == 2) {
         List<String> partNames =
-            Lists.transform(others, x -> "part %s of %s for %s".formatted(x, keyName, others));
+            Lists.transform(others, x -> getPartPrefix(x) + keyName + " for " + others);
         completeParts(keyName, partNames.getFirst(), partNames.getLast());
         for (int part = 0; part < others.size(); part++) {
           recipientsByName.put(partNames.get(part), others.get(part));
@@ -114,9 +136,18 @@ final class NoiseKeyStore {
     register
         .getKeysList()
         .forEach(key -> recipientsByName.remove(key.getName(), key.getOperator()));
+    var recorded =
+        new AggregatorOperators(
+            order.getAggregatorOperatorsList(), order.getAggregatorShareIndexesMap(), List.of());
+    recipientsByName
+        .values()
+        .removeIf(recipient ->
+            recorded.getShareIndex(operator) != shareIndex
+                || recorded.getShareIndex(recipient) != operators.getShareIndex(recipient)
+                || hasThirdKey(recipient, recorded.getShareIndex(recipient)));
     AggregatorNoiseKeys.Builder next = register.toBuilder().setFormatVersion(FORMAT_VERSION);
     recipientsByName.forEach((name, recipient) -> {
-      byte[] secret = secretsByName.get(name);
+      byte[] secret = secrets.findSecret(name);
       if (secret != null) {
         byte[] wrapped =
             OrganizationKeys.wrapKey(
@@ -129,52 +160,97 @@ final class NoiseKeyStore {
             .setCiphertext(ByteString.copyFrom(wrapped));
       }
     });
-    storeNewSecrets(next.build());
+    readEntries(next.build());
+    storeNewEntries();
     return next.build();
+  }
+
+  /**
+   * Returns whether {@code recipient} has got, under another share index, the key that {@code
+   * recipientIndex} lacks, or a part of it other than its own.
+   */
+  private boolean hasThirdKey(String recipient, int recipientIndex) {
+    String keyName = getKeyName(Peer.NEXT.getIndex(recipientIndex));
+    boolean hasKey =
+        knownEntries.row(recipient).keySet().stream()
+            .anyMatch(name -> name.contains(keyName) && !name.startsWith(getPartPrefix(recipient)));
+    if (hasKey && refusedRecipients.add(recipient)) {
+      LOGGER.error(
+          "wrapping no key to {}: it has received {}, which its share index {} must lack",
+          recipient,
+          keyName,
+          recipientIndex);
+    }
+    return hasKey;
+  }
+
+  private void deriveFounderKey() {
+    if (isFounder) {
+      secrets.addIfAbsent(
+          getKeyName(shareIndex),
+          () ->
+              organizationKeys
+                  .deriveKey("operator noise key")
+                  .toByteArray(InsecureSecretKeyAccess.get()));
+    }
   }
 
   /**
    * Derives the two parts from their key, or the key from them. Every holder gets the same parts.
    */
   private void completeParts(String keyName, String firstName, String secondName) {
-    byte[] key = secretsByName.get(keyName);
+    byte[] key = secrets.findSecret(keyName);
     if (key != null) {
-      byte[] first =
-          secretsByName.computeIfAbsent(
-              firstName, _ -> Hashing.hmacSha256(key).hashString(firstName, UTF_8).asBytes());
-      secretsByName.computeIfAbsent(secondName, _ -> Bytes.xor(key, first));
-    } else if (secretsByName.containsKey(firstName) && secretsByName.containsKey(secondName)) {
-      secretsByName.put(
-          keyName, Bytes.xor(secretsByName.get(firstName), secretsByName.get(secondName)));
+      byte[] first = Hashing.hmacSha256(key).hashString(firstName, UTF_8).asBytes();
+      secrets.addIfAbsent(secondName, () -> Bytes.xor(key, first));
+      secrets.addIfAbsent(firstName, () -> first);
+      return;
+    }
+    byte[] first = secrets.findSecret(firstName);
+    byte[] second = secrets.findSecret(secondName);
+    if (first != null && second != null) {
+      secrets.addIfAbsent(keyName, () -> Bytes.xor(first, second));
     }
   }
 
-  private void unwrapSecrets(AggregatorNoiseKeys register) {
+  /** Unwraps this operator's secrets, and then records all entries of {@code register}. */
+  private void readEntries(AggregatorNoiseKeys register) {
     if (register.getFormatVersion() > FORMAT_VERSION) {
       throw new ConfigException(
           "the noise keys have the unknown format_version " + register.getFormatVersion());
     }
     for (WrappedKey key : register.getKeysList()) {
       if (key.getOperator().equals(operator)) {
-        secretsByName.computeIfAbsent(
+        secrets.addIfAbsent(
             key.getName(),
-            name ->
+            () ->
                 organizationKeys
-                    .unwrapKey(key.getCiphertext().toByteArray(), name)
+                    .unwrapKey(key.getCiphertext().toByteArray(), key.getName())
                     .toByteArray(InsecureSecretKeyAccess.get()));
       }
     }
+    for (WrappedKey key : register.getKeysList()) {
+      knownEntries.row(key.getOperator()).putIfAbsent(key.getName(), key);
+    }
   }
 
-  private void storeNewSecrets(AggregatorNoiseKeys register) {
+  private void storeNewEntries() {
     try {
-      if (storedCount < secretsByName.size()) {
-        AtomicFiles.write(file, register.toByteArray());
-        storedCount = secretsByName.size();
+      if (storedCount < knownEntries.size()) {
+        var entries =
+            AggregatorNoiseKeys.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .addAllKeys(knownEntries.values());
+        AtomicFiles.write(file, entries.build().toByteArray());
+        storedCount = knownEntries.size();
       }
     } catch (IOException e) {
       LOGGER.debug("cannot write {} yet: {}", file, e.toString());
     }
+  }
+
+  private static String getPartPrefix(String owner) {
+    return "part " + owner + " of ";
   }
 
   private static String getKeyName(int keyIndex) {

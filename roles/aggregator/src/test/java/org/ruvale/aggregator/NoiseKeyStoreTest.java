@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.config.LinkageSettings;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
@@ -28,6 +31,8 @@ import org.ruvale.mpc.party.Peer;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.security.OrganizationKeys;
 import org.ruvale.wire.AggregatorNoiseKeys;
+import org.ruvale.wire.AggregatorNoiseKeys.WrappedKey;
+import org.ruvale.wire.NetworkOrder;
 
 class NoiseKeyStoreTest {
   private static final List<String> FOUNDERS = List.of("a", "b", "c");
@@ -94,17 +99,113 @@ class NoiseKeyStoreTest {
     assertKeys("d");
   }
 
+  @Test
+  void wrapsNothingToAnOperatorUntilControlRecordsItsShareIndex() throws IOException {
+    exchangeKeys(active);
+    NetworkOrder withoutD = createOrder();
+    admitOperator("d");
+    exchangeKeys(active, withoutD);
+    exchangeKeys(active, createOrder().toBuilder().putAggregatorShareIndexes("d", 0).build());
+    assertThat(listSecretNames("d")).isEmpty();
+
+    exchangeKeys(active);
+    assertKeys("d");
+  }
+
+  @Test
+  void founderWithAnotherIndexThanControlsWrapsNothing() {
+    var swapped = NetworkOrder.newBuilder().addAllAggregatorOperators(List.of("c", "b", "a"));
+    exchangeKeys(List.of("a"), swapped.build());
+    assertThat(register.getKeysList()).isEmpty();
+  }
+
+  /** One description retires a and gives e index 0. Its fork retires d and gives e index 2. */
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void forkedDescriptionGivesNoThirdKey(boolean isForkRecorded, boolean isRegisterLost)
+      throws IOException {
+    admitOperator("d");
+    exchangeKeys(active);
+    active.remove("a");
+    admitOperator("e");
+    exchangeKeys(active);
+    assertThat(shareIndexes).containsEntry("e", 0);
+    assertKeys("e");
+    NetworkOrder firstOrder = createOrder();
+
+    active.remove("d");
+    active.add("a");
+    shareIndexes.put("e", 2);
+    if (isRegisterLost) {
+      register = AggregatorNoiseKeys.getDefaultInstance();
+    }
+    List<String> expectedNames = listSecretNames("e");
+    for (String operator : FOUNDERS) {
+      startWorker(operator);
+    }
+    exchangeKeys(List.of("b", "c"), isForkRecorded ? createOrder() : firstOrder);
+
+    assertThat(listSecretNames("e")).isEqualTo(expectedNames).doesNotContain("noise key 1");
+  }
+
+  @Test
+  void operatorWithTheOtherPartOfItsThirdKeyDoesNotGetItsOwnPart() throws IOException {
+    admitOperator("d");
+    String otherPart = "part c of noise key 0 for [c, d]";
+    register =
+        register.toBuilder()
+            .addKeys(WrappedKey.newBuilder().setOperator("d").setName(otherPart))
+            .build();
+    exchangeKeys(FOUNDERS);
+
+    assertThat(listSecretNames("c")).contains(otherPart);
+    assertThat(listSecretNames("d")).containsExactly(otherPart);
+  }
+
+  /** Operator b derives key 1, and unwraps key 0. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keyWithAFlippedBitIsNeitherReturnedNorWrappedAndIsRestored(int keyIndex) throws IOException {
+    exchangeKeys(active);
+    byte[] storedKey = deriveFounderKey(keyIndex);
+    var secrets = new ChecksummedSecrets();
+    secrets.addIfAbsent("noise key " + keyIndex, () -> storedKey);
+    stores.put(
+        "b",
+        new NoiseKeyStore(
+            "b", keysByOperator.get("b"), this::createNetwork, directory.resolve("b"), secrets));
+    assertKeys("b");
+
+    storedKey[3] ^= 1;
+    assertThat(stores.get("b").findKeys()).isEmpty();
+
+    byte[] secondStoredKey = deriveFounderKey(keyIndex);
+    secrets.addIfAbsent("noise key " + keyIndex, () -> secondStoredKey);
+    secondStoredKey[3] ^= 1;
+    admitOperator("d");
+    exchangeKeys(List.of("b", "c", "d"));
+    active.forEach(this::assertKeys);
+  }
+
+  private List<String> listSecretNames(String operator) {
+    return register.getKeysList().stream()
+        .filter(key -> key.getOperator().equals(operator))
+        .map(WrappedKey::getName)
+        .toList();
+  }
+
   /** Release 0.3.0 derived each founder's key in this way. */
+  private byte[] deriveFounderKey(int keyIndex) {
+    return keysByOperator
+        .get(FOUNDERS.get(keyIndex))
+        .deriveKey("operator noise key")
+        .toByteArray(InsecureSecretKeyAccess.get());
+  }
+
   private void assertKeys(String operator) {
     int shareIndex = createNetwork().getOperators().getShareIndex(operator);
     List<byte[]> expected =
-        Stream.of(shareIndex, (shareIndex + 2) % 3)
-            .map(index ->
-                keysByOperator
-                    .get(FOUNDERS.get(index))
-                    .deriveKey("operator noise key")
-                    .toByteArray(InsecureSecretKeyAccess.get()))
-            .toList();
+        Stream.of(shareIndex, (shareIndex + 2) % 3).map(this::deriveFounderKey).toList();
     assertThat(readStreams(stores.get(operator).findKeys().orElseThrow()))
         .isEqualTo(readStreams(new PairKeys(expected.getFirst(), expected.getLast())));
   }
@@ -116,9 +217,20 @@ class NoiseKeyStoreTest {
     return BaseEncoding.base16().encode(bytes);
   }
 
+  private NetworkOrder createOrder() {
+    return NetworkOrder.newBuilder()
+        .addAllAggregatorOperators(keysByOperator.keySet())
+        .putAllAggregatorShareIndexes(shareIndexes)
+        .build();
+  }
+
   private void exchangeKeys(List<String> operators) {
+    exchangeKeys(operators, createOrder());
+  }
+
+  private void exchangeKeys(List<String> operators, NetworkOrder order) {
     for (int round = 0; round < 2; round++) {
-      operators.forEach(operator -> register = stores.get(operator).exchangeKeys(register));
+      operators.forEach(operator -> register = stores.get(operator).exchangeKeys(register, order));
     }
   }
 

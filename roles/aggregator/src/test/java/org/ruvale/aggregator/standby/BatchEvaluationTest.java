@@ -110,6 +110,17 @@ class BatchEvaluationTest {
     }
   }
 
+  /** Forked descriptions give e different list indexes, and so different missing shares. */
+  @Test
+  void sharingsOfForkedDescriptionsHaveNoShareInCommon() {
+    List<ByteString> allShares =
+        Stream.of("b c d e", "a b c e", "a b e d", "a b d e")
+            .flatMap(operators -> listContents(splitChunk(createLayout(operators), 0)).stream())
+            .toList();
+
+    assertThat(allShares).hasSize(4 * 4).doesNotHaveDuplicates();
+  }
+
   private static List<ByteString> listContents(StandbyChunk chunk) {
     return chunk.getSharesList().stream()
         .map((StandbyShare share) -> share.hasSeed() ? share.getSeed() : share.getPlanes())
