@@ -62,7 +62,12 @@ public final class KeySums {
         (long) BITS_PER_DIGIT * Math.ceilDiv(keyWidth, DIGIT_WIDTH)
             + (columnCount == 0 ? 0 : BITS_PER_POSITION)
             + (long) BITS_PER_COLUMN * columnCount;
-    return bits * MAX_BLOCK_SIZE / (MAX_BLOCK_SIZE - keyCount) / Party.COUNT;
+    return addSentinelBits(bits, keyCount) / Party.COUNT;
+  }
+
+  /** Returns the bits for one lane of full blocks, with its part of the sentinels. */
+  public static long addSentinelBits(long bitsPerElement, int keyCount) {
+    return bitsPerElement * MAX_BLOCK_SIZE / (MAX_BLOCK_SIZE - keyCount);
   }
 
   /**

@@ -28,7 +28,15 @@ public record SortedSums(
     implements LaneSums {
   private static final int LIMB_WIDTH = ProductSums.MAX_COLUMN_WIDTH;
   static final long SORT_MEMORY_BITS = 512;
-  private static final long MEMORY_BITS_PER_COLUMN = 6L * Long.SIZE;
+
+  /** The run waits at an opening while its replay catches up, so each holds every column. */
+  private static final long MEMORY_BITS_PER_COLUMN = 2L * Long.SIZE;
+
+  /** Copies with sentinels: one in the waiting run, four in a shuffle, and one in flight. */
+  private static final long MEMORY_BITS_PER_SORTED_COLUMN = 6L * Long.SIZE;
+
+  /** The planes of the columns' split, which the pool retains during the sort. */
+  private static final long MEMORY_BITS_PER_PLANE = 5;
 
   public SortedSums {
     checkArgument(
@@ -47,7 +55,10 @@ public record SortedSums(
 
   @Override
   public long estimateMemoryBitsPerLane() {
-    return SORT_MEMORY_BITS + MEMORY_BITS_PER_COLUMN * countColumns();
+    return SORT_MEMORY_BITS
+        + MEMORY_BITS_PER_COLUMN * countColumns()
+        + KeySums.addSentinelBits(MEMORY_BITS_PER_SORTED_COLUMN * countColumns(), keyCount)
+        + MEMORY_BITS_PER_PLANE * columnWidths.stream().mapToLong(width -> width).sum();
   }
 
   @Override
