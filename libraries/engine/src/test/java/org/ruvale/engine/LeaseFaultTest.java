@@ -199,11 +199,30 @@ class LeaseFaultTest {
 
       assertThat(younger.listProgressShares()).isEmpty();
       List<Double> shares = older.listProgressShares();
-      assertThat(shares).doesNotHaveDuplicates().allMatch(x -> x >= 0 && x < 1 && 16 * x % 1 == 0);
-      assertThat(shares)
-          .as("an extrapolation needs two")
-          .filteredOn(x -> x > 0)
-          .hasSizeGreaterThan(1);
+      // The selection sends under 4 MiB, and so reports no progress of 0.
+      assertThat(shares).doesNotHaveDuplicates().allMatch(x -> x > 0 && x < 1 && 16 * x % 1 == 0);
+      assertThat(shares).as("an extrapolation needs two").hasSizeGreaterThan(1);
+    }
+  }
+
+  /** The selection replicates the column cost, for which a worker sends over 4 MiB. */
+  @Test
+  void largeSelectionReportsAProgressOfZeroFirstAndOnce() {
+    String text =
+        """
+        variables: {total: {aggregate: sum, value: cost}}
+        cohort: total > 100
+        measure: {type: count}
+        epsilon: 1
+        """;
+    var layout = new GeneratedLayout(1_000_000, 1 << 16);
+    var large = new SimulatedCluster(layout, 1, Path.INSTANT, SimulatedCluster.DEFAULT_LIMITS);
+    try (SimulatedAttempt attempt = large.startAttempt(createRequest(text))) {
+      attempt.debitQuery();
+      assertThat(attempt.awaitOutcome(attempt.grantLease(FIRST, selectTasks(1, 0))))
+          .noneMatch(AggregatorEvent::hasFailure);
+
+      assertThat(attempt.listProgressShares()).startsWith(0.0).containsOnlyOnce(0.0);
     }
   }
 

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.scheduling.QuerySchedule.Policy;
 
 /** Three triples, of which the first two finish their leases 1 s after the debit. */
@@ -85,6 +87,20 @@ class QueryScheduleTest {
 
     assertDividesTasks(grantLeases(1), late);
     assertThat(startQuery(2.9).listLiveLeases()).noneMatch(this::usesLateTriple);
+  }
+
+  /** The triple is excluded at 1 s, and the first interval is 2 s. */
+  @ParameterizedTest
+  @CsvSource({"2.999,0", "3,1"})
+  void slowTripleGetsItsFirstProbeAfterTwoSeconds(double nowSeconds, int expectedProbeCount) {
+    schedule.recordProgress(late, 0.1, 0.4);
+    schedule.recordProgress(late, 0.2, 0.9);
+    var _ = grantLeases(1);
+    schedule.close(1);
+
+    assertThat(startQuery(nowSeconds).listLiveLeases())
+        .filteredOn(this::usesLateTriple)
+        .hasSize(expectedProbeCount);
   }
 
   @Test
