@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -26,6 +27,9 @@ public final class QuerySchedule {
    * eighth of the tasks.
    */
   private static final double MAX_BACKLOG_RATIO = 1.5;
+
+  /** A hedge adds a lease to every other triple, so only one in this many has one at a time. */
+  private static final int LEASES_PER_HEDGE = 10;
 
   /** How the tasks are divided. */
   public enum Policy {
@@ -227,13 +231,27 @@ public final class QuerySchedule {
 
   private void repeatTasks(Node node, Supplier<List<TripleGroup>> listGroups, double nowSeconds) {
     if (node.state == State.ENDED && node.children.isEmpty()) {
-      chooseDivision(node.lease.tasks(), listGroups.get())
+      chooseRetry(node.lease, listGroups.get())
           .ifPresent(choice -> addLeases(choice, node.children, false, nowSeconds));
     } else if (node.state == State.ENDED) {
       node.children.forEach(child -> repeatTasks(child, listGroups, nowSeconds));
     } else if (node.children.isEmpty() && policy == Policy.EARLIEST_FINISH) {
       hedgeIfLate(node, listGroups, nowSeconds);
     }
+  }
+
+  /**
+   * Repeats a lease whole if its triple is usable. Its tasks have their other homes on all triples,
+   * so dividing every failed lease would multiply the leases by the size of the group.
+   */
+  private Optional<Choice> chooseRetry(Lease lease, List<TripleGroup> groups) {
+    return groups.stream()
+        .filter(group -> group.usableTriples().contains(lease.triple()))
+        .findFirst()
+        .map(group ->
+            new Choice(
+                group, TaskDivision.create(Map.of(lease.triple(), lease.tasks()), this::getSpeed)))
+        .or(() -> chooseDivision(lease.tasks(), groups));
   }
 
   /** Gives a lease's tasks to their other homes, if it is late or its triple is slow. */
@@ -255,7 +273,13 @@ public final class QuerySchedule {
                   x.division().tasksByTriple().keySet().stream()
                       .noneMatch(slowTriples::containsTriple));
     }
-    hedge.ifPresent(choice -> addLeases(choice, node.children, true, nowSeconds));
+    if (countHedgedLeases() < Math.ceilDiv(roots.size(), LEASES_PER_HEDGE)) {
+      hedge.ifPresent(choice -> addLeases(choice, node.children, true, nowSeconds));
+    }
+  }
+
+  private long countHedgedLeases() {
+    return nodes.stream().filter(x -> x.isRunning() && !x.children.isEmpty()).count();
   }
 
   /** Returns a hedge that would finish before the lease, and records whether its triple is slow. */

@@ -85,8 +85,12 @@ public final class Scheduler {
 
     private volatile ProgressMeter progress = ProgressMeter.NONE;
 
+    /** Whether the query had another lease here already. */
+    private final boolean isAdditional;
+
     private Ticket(Request request) {
       this.request = request;
+      isAdditional = tickets.stream().anyMatch(other -> other.request.age().equals(request.age()));
       columns = columnClaims.claimColumns(request.claimedColumns());
     }
 
@@ -131,7 +135,7 @@ public final class Scheduler {
 
     /** Frees the memory of the shares that other queries have cached while this lease waited. */
     public void reduceMemory(long missingBytes) {
-      long weight = getMemoryWeight(missingBytes, request.programBytes(), request.minHeapBytes());
+      long weight = computeWeight(missingBytes);
       memoryPermits.forEach(permit -> permit.reduceWeight(weight));
     }
 
@@ -161,8 +165,7 @@ public final class Scheduler {
     }
 
     private void awaitAdmission(SessionLinks links) {
-      long weight =
-          getMemoryWeight(request.missingBytes(), request.programBytes(), request.minHeapBytes());
+      long weight = computeWeight(request.missingBytes());
       boolean isLarge = weight > LARGE_LEASE_FACTOR * (limits.memoryBytes() / MAX_RUNNING_LEASES);
       try (MemoryWaiters.Waiter waiter = waiters.addWaiter(request.age())) {
         var _ =
@@ -175,6 +178,16 @@ public final class Scheduler {
         }
       }
       isForeground = !request.isBackground();
+    }
+
+    /** Hedges and retries give a query many small leases, which would else take all slots. */
+    private long computeWeight(long missingBytes) {
+      long weight = getMemoryWeight(missingBytes, request.programBytes(), request.minHeapBytes());
+      return isAdditional
+          ? Math.min(
+              weight,
+              1 + scaleBytes(2 * missingBytes + request.programBytes(), request.minHeapBytes()))
+          : weight;
     }
 
     private long getPriority() {
