@@ -420,6 +420,8 @@ class EpochScheduleTest {
 
   @Test
   void relinkNeedsNoUnreachableSite() throws Exception {
+    // After the key rotation of the set-up, the shufflers pull their archive again.
+    waitUntil("the archive", TIMEOUT, EpochScheduleTest::hasExactArchive);
     long epoch = researcher.fetchLatestEpoch();
     long[] before = countLinkedRows(epoch);
     pauseEpochs();
