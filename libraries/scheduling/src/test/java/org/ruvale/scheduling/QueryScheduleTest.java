@@ -2,10 +2,12 @@ package org.ruvale.scheduling;
 
 import static com.google.common.collect.MoreCollectors.onlyElement;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -184,6 +186,34 @@ class QueryScheduleTest {
     assertDividesTasks(retries, lost);
     assertThat(schedule.takeRevokedLeases()).containsExactly(lost);
     assertThat(schedule.listWinners()).containsAll(retries).containsAll(first.subList(1, 3));
+  }
+
+  @Test
+  void failedLeaseOfAUsableTripleIsRepeatedWhole() {
+    schedule.recordFailure(late, 1.1);
+
+    assertThat(grantLeases(1.1))
+        .extracting(Lease::triple, Lease::tasks)
+        .containsExactly(tuple(late.triple(), late.tasks()));
+  }
+
+  @Test
+  void onlyATenthOfTwentyLeasesAreHedgedAtATime() {
+    List<String> triples = IntStream.range(0, 20).mapToObj(index -> "t" + index).toList();
+    List<TripleGroup> groups = List.of(new TripleGroup(new TaskPlacement(triples), triples));
+    var query = new QuerySchedule(new TripleLoads(_ -> 0), 1, Policy.EARLIEST_FINISH);
+    List<Lease> leases = query.grantLeases(() -> groups, 0);
+    leases.forEach(lease -> query.recordFetched(lease, 0));
+    query.recordDebit(0);
+    leases.subList(0, 12).forEach(lease -> query.recordEvaluated(lease, 1));
+
+    List<Lease> hedges = query.grantLeases(() -> groups, 4);
+
+    assertThat(leases)
+        .filteredOn(lease -> hedges.stream().anyMatch(x -> x.tasks().intersects(lease.tasks())))
+        .hasSize(2);
+    hedges.forEach(hedge -> query.recordEvaluated(hedge, 5));
+    assertThat(query.grantLeases(() -> groups, 5)).isNotEmpty();
   }
 
   /** Returns a query whose leases have fetched, after its debit. */

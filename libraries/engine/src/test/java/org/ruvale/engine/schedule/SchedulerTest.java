@@ -31,6 +31,7 @@ class SchedulerTest {
   private static final long FULL_BATCH_BYTES = 16 << 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  private long lastAttemptId;
   private final SessionLinks links =
       new SimulatedNetwork(SimulatedNetwork.Path.INSTANT)
           .openSession(SimulatedCluster.getTriple(0, 0, 0).getFirst(), 1, List.of());
@@ -105,6 +106,16 @@ class SchedulerTest {
   }
 
   @Test
+  void furtherLeasesOfAQueryTakeOnlyTheirOwnMemory() {
+    Scheduler scheduler = createScheduler(12);
+    requestMemory(scheduler, 0, 2 * MEMORY_BYTES).join();
+    for (int index = 0; index < 6; index++) {
+      assertThat(requestMemory(scheduler, new QueryAge(1, 0), 1000)).succeedsWithin(TIMEOUT);
+    }
+    assertPending(requestMemory(scheduler, new QueryAge(1, 0), MEMORY_BYTES / 7));
+  }
+
+  @Test
   void floodingProjectIsRefusedWhileAnotherIsAdmitted() {
     Scheduler scheduler = createScheduler(12);
     for (int index = 0; index < 200; index++) {
@@ -131,9 +142,11 @@ class SchedulerTest {
 
   private CompletableFuture<Ticket> requestMemory(
       Scheduler scheduler, long startMillis, long bytes) {
-    var request =
-        new Scheduler.Request(
-            "other", new QueryAge(startMillis, 0), false, 0, bytes, 0, Set.of(), HEAP_BYTES);
+    return requestMemory(scheduler, new QueryAge(startMillis, ++lastAttemptId), bytes);
+  }
+
+  private CompletableFuture<Ticket> requestMemory(Scheduler scheduler, QueryAge age, long bytes) {
+    var request = new Scheduler.Request("other", age, false, 0, bytes, 0, Set.of(), HEAP_BYTES);
     return supplyAsync(() -> scheduler.admitLease(request, links), Thread::startVirtualThread);
   }
 
