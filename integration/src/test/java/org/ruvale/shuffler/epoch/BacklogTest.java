@@ -7,11 +7,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
@@ -180,6 +182,66 @@ class BacklogTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "100, 0, false, true",
+    "100, 10, false, true",
+    "100, 150, false, false",
+    "1000, 100, false, true",
+    "1000, 100, true, false"
+  })
+  void archiveIsNotReplayedIfWithdrawalsRemoveAnotherSitesCover(
+      long firstAddedCount, long withdrawalCount, boolean isFirstBatchCut, boolean expected)
+      throws Exception {
+    // After the published batch 0, each site adds records twice, and south then withdraws some.
+    Map<String, List<ControlBatch>> batches =
+        Map.of(
+            "north", createBatches(List.of(10_000L, 100L, 100L), 0),
+            "south", createBatches(List.of(10_000L, firstAddedCount, 100L), withdrawalCount));
+    var state = ControlUpdate.newBuilder();
+    var plan = ShufflerPlan.newBuilder().setEpochNumber(2);
+    for (String site : network.sites()) {
+      List<ControlBatch> log = batches.get(site);
+      state.getLatestEpochBuilder().setNumber(1).addWatermarks(createWatermark(site, log.get(0)));
+      state.addHeads(createWatermark(site, log.getLast()));
+      plan.addWatermarks(createWatermark(site, log.get(1)));
+      var status = ShufflerSiteStatus.newBuilder();
+      status.addAcknowledgementsBuilder().setFirstSequence(1).setEndSequence(2).setDueEpoch(2);
+      status
+          .addAcknowledgementsBuilder()
+          .setFirstSequence(2)
+          .setEndSequence(log.size())
+          .setDueEpoch(isFirstBatchCut ? 3 : 2);
+      state.addRegisters(createRegister(BatchStates.REGISTER_PREFIX + site, status.build()));
+    }
+    if (isFirstBatchCut) {
+      state.addRegisters(createRegister(LinkageRegisters.PLAN_KEY, plan.build()));
+    }
+    var backlog =
+        new Backlog(
+            new EpochSchedule(network, NetworkState.EMPTY.applyUpdate(state.build())),
+            new UnpublishedBatches((site, first) -> batches.get(site).stream().skip(first).toList()),
+            0,
+            0);
+
+    assertThat(BackgroundLinkage.canReplayArchive(backlog)).isEqualTo(expected);
+  }
+
+  /** Returns batches that add records, and one of withdrawals if {@code withdrawalCount > 0}. */
+  private static List<ControlBatch> createBatches(List<Long> addedCounts, long withdrawalCount) {
+    List<ControlBatch> batches = new ArrayList<>();
+    var next = ControlBatch.newBuilder();
+    for (long addedCount : addedCounts) {
+      batches.add(next.setRowCount(addedCount).build());
+      next.setSequence(batches.size()).setFirstRow(next.getFirstRow() + addedCount);
+    }
+    if (withdrawalCount > 0) {
+      next.setRowCount(withdrawalCount).setWithdrawalCount(withdrawalCount);
+      batches.add(next.setReplacingRowCount(withdrawalCount).build());
+    }
+    return batches;
+  }
+
   private static ControlRegister createAcknowledgement(
       String site, long timeMillis, long latestEpoch) {
     var status =
@@ -233,6 +295,13 @@ class BacklogTest {
         .setSite(site)
         .setBatchCount(1)
         .setRowCount(rowCount)
+        .build();
+  }
+
+  private static ControlWatermark createWatermark(String site, ControlBatch lastBatch) {
+    return createWatermark(site, lastBatch.getFirstRow() + lastBatch.getRowCount()).toBuilder()
+        .setBatchCount(lastBatch.getSequence() + 1)
+        .setReplacingRowCount(lastBatch.getReplacingRowCount())
         .build();
   }
 

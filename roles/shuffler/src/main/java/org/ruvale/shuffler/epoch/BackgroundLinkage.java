@@ -234,13 +234,17 @@ final class BackgroundLinkage implements AutoCloseable {
   /**
    * Returns whether the relink may keep the key and the salt, so that it can use the archive. The
    * linkers can then tell its new records from the earlier ones, which the pending mix allows. It
-   * does not cover the records of an excluded site, or those that a restore has recovered.
+   * does not cover the records of an excluded site, or those that a restore has recovered. A relink
+   * omits withdrawn records, so no site's cover may need them: neither in all acknowledged batches,
+   * nor in those after an unfinished epoch, whose tokens the linkers may have.
    */
-  private static boolean canReplayArchive(Backlog backlog) {
+  static boolean canReplayArchive(Backlog backlog) throws IOException {
     return backlog.isScheduled()
         && !backlog.isFirstEpoch()
         && !backlog.changesExcludedRows()
-        && !backlog.isBelowRestoreFloor();
+        && !backlog.isBelowRestoreFloor()
+        && !new PendingMix(backlog, List.of()).needsWithdrawnRecords()
+        && !new PendingMix(backlog, backlog.listCutWatermarks()).needsWithdrawnRecords();
   }
 
   private void startReplay(Generation old, Backlog backlog, List<ControlWatermark> watermarks)

@@ -130,19 +130,16 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
     PendingMix mix = new PendingMix(backlog, List.of());
     MixPolicy policy = mix.createPolicy();
     List<MixCounts> counts = mix.countRecords();
-    long[] limits = policy.computeLimits(counts);
-    long[] limitsAfterWithdrawals = policy.computeLimitsAfterWithdrawals(counts);
     long[] disclosableCounts = policy.countDisclosableWithdrawals(counts);
     RowRange range = new RowRange(base, watermarks);
     ShufflerPlan.Builder plan = createPlan(watermarks);
-    for (int site = 0; site < limits.length; site++) {
+    if (policy.needsWithdrawnRecords(counts)) {
+      plan.setMixesWithdrawnRecords(true).setShufflesAllRows(true);
+    }
+    for (int site = 0; site < counts.size(); site++) {
       ControlWatermark end = watermarks.get(site);
-      long recordCount = counts.get(site).recordCount();
       if (!backlog.hasConsented(end.getSite())) {
         plan.putMaxDisclosedCounts(site, disclosableCounts[site]);
-      }
-      if (limitsAfterWithdrawals[site] < Math.min(recordCount, limits[site])) {
-        plan.setMixesWithdrawnRecords(true).setShufflesAllRows(true);
       }
       if (counts.get(site).coverCount() < MIN_ENCODED_FRACTION * range.countRows(site)) {
         plan.setShufflesAllRows(true);

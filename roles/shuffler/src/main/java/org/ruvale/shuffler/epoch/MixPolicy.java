@@ -92,6 +92,15 @@ public final class MixPolicy {
                     0)));
   }
 
+  /** Returns whether a site's cover in {@code mix} can need records that {@code mix} withdraws. */
+  boolean needsWithdrawnRecords(List<MixCounts> mix) {
+    long[] limits = computeLimits(mix);
+    long[] limitsAfterWithdrawals = computeLimitsAfterWithdrawals(mix);
+    return IntStream.range(0, limits.length)
+        .anyMatch(site ->
+            limitsAfterWithdrawals[site] < Math.min(mix.get(site).recordCount(), limits[site]));
+  }
+
   /** Returns how many withdrawals of each site the linkers may receive beside {@code mix}. */
   long[] countDisclosableWithdrawals(List<MixCounts> mix) {
     long[] limits = computeLimitsAfterWithdrawals(mix);

@@ -38,6 +38,11 @@ record PendingMix(Backlog backlog, List<ControlWatermark> cut) {
             .toList());
   }
 
+  /** Returns whether a site's cover can need records that the acknowledged batches withdraw. */
+  boolean needsWithdrawnRecords() throws IOException {
+    return createPolicy().needsWithdrawnRecords(countRecords());
+  }
+
   /** Counts each site's acknowledged batches. */
   List<MixCounts> countRecords() {
     return countRecords(backlog.listWatermarks(backlog::getAcknowledged));
