@@ -56,9 +56,8 @@ final class PaddedPatientIds {
             && !rows.containsKey(group.keys()[row])
             && linesByKey.containsKey(computeKey(identity))) {
           String cause =
-              ("the same patient's record %s has this number with leading zeros; export the column"
-                      + " as text, or send all the patient's records in one file")
-                  .formatted(identity.recordId());
+              "a stored record of the same patient has this number with leading zeros; export the"
+                  + " column as text, or send all the patient's records in one file";
           errors.addError(new InputError(linesByKey.remove(computeKey(identity)), COLUMN, cause));
         }
       }

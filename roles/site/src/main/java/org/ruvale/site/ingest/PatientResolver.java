@@ -91,12 +91,13 @@ final class PatientResolver {
   }
 
   private void findWithdrawals(History history, String prefix) {
+    var emptyRow = new Row(header.row().line(), createEmptyCells());
     new PatientRecords(history.log(), history.index(), 1)
         .findRecords(deletedPatients::contains, 0, history.endRow()).stream()
             .filter(found ->
                 found.isSelected() && found.isLive() && found.recordId().startsWith(prefix))
             .forEach(
-                found -> withdrawals.add(createWithdrawal(header.row().line(), found.recordId())));
+                found -> withdrawals.add(createWithdrawal(emptyRow, found.recordId())));
   }
 
   /** Returns the completed rows. The added withdrawals come first, so the upload's rows win. */
@@ -153,7 +154,7 @@ final class PatientResolver {
   private Row resolveRow(Row row) {
     String patientId = getPatientId(row);
     if (deletedPatients.contains(patientId)) {
-      return createWithdrawal(row.line(), getCell(row, Header.RECORD_ID));
+      return createWithdrawal(row, getCell(row, Header.RECORD_ID));
     }
     List<String> identity = identities.getOrDefault(patientId, List.of());
     if (identity.isEmpty() || !hasOnlyPatientId(row)) {
@@ -168,14 +169,18 @@ final class PatientResolver {
         setCell(cells, RecordSchema.BIRTH_YEAR, cell.substring(0, 4));
       }
     }
-    return new Row(row.line(), cells);
+    return row.withResolvedCells(cells);
   }
 
-  private Row createWithdrawal(long line, String recordId) {
-    List<String> cells = new ArrayList<>(Collections.nCopies(header.row().cells().size(), ""));
+  private Row createWithdrawal(Row uploadedRow, String recordId) {
+    List<String> cells = createEmptyCells();
     setCell(cells, Header.RECORD_ID, recordId);
     setCell(cells, RowGroup.DELETED, "true");
-    return new Row(line, cells);
+    return uploadedRow.withResolvedCells(cells);
+  }
+
+  private List<String> createEmptyCells() {
+    return new ArrayList<>(Collections.nCopies(header.row().cells().size(), ""));
   }
 
   private boolean hasOnlyPatientId(Row row) {

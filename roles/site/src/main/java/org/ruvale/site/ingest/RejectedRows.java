@@ -77,7 +77,7 @@ public final class RejectedRows {
       if (rowErrors == null) {
         validRows.addRow(row);
       } else {
-        rows.add(new RejectedRow(row.line(), List.copyOf(row.cells()), rowErrors));
+        rows.add(new RejectedRow(row.line(), List.copyOf(row.uploadedCells()), rowErrors));
         characterCount += rows.getLast().toString().length();
       }
     }

@@ -252,7 +252,7 @@ final class RowGroupEncoder {
       identityWords.add(
           IdentityRows.packFirstWord(parsed.summary(), birthDate, values[startDateIndex]));
       identityWords.add(parsed.summary().details());
-      if (birthDate != null) {
+      if (birthDate != null && hasUploadedBirthDate(row)) {
         checkCentury(row, birthDate, values[startDateIndex]);
       }
     }
@@ -293,7 +293,7 @@ final class RowGroupEncoder {
     }
     CellParser.BirthDate birthDate = parser.parseBirthDate(identity[birthDateIndex], birthDateType);
     identity[birthDateIndex] = birthDate.text();
-    if (birthDate.failure() != null) {
+    if (birthDate.failure() != null && hasUploadedBirthDate(row)) {
       statistics.birthDates.addUnreadable(
           createError(row, Identities.BIRTH_DATE, birthDate.failure()));
     }
@@ -327,6 +327,12 @@ final class RowGroupEncoder {
       statistics.sexes.addUnreadable(
           createError(row, "sex", "expected female, male, other, F, M, unknown or an empty cell"));
     }
+  }
+
+  /** A message about a stored birth date would disclose it, by a search over start_date. */
+  private boolean hasUploadedBirthDate(Row row) {
+    int index = identifierColumns.get(birthDateIndex).cellIndex();
+    return index < 0 || row.isUploadedCell(index);
   }
 
   /** A spreadsheet that completes a two-digit year puts 1930 to 1949 into the next century. */

@@ -57,6 +57,26 @@ class PatientResolverTest {
   }
 
   @Test
+  void rejectedRowHasOnlyItsUploadedCells() throws Exception {
+    site.rejectedRows = new RejectedRows();
+    site.ingestText(HEADER + "fhir/8,,a,,,,,invalid\nfhir/9,,b,,,,,2024-01-01\n,,b,,,,,\n");
+
+    assertThat(site.rejectedRows.listRows())
+        .extracting(row -> String.join(",", row.cells()))
+        .containsExactly("fhir/8,,a,,,,,invalid", ",,b,,,,,");
+    assertThat(site.rejectedRows.listRows().toString()).doesNotContain("New", "Berg", "1950");
+  }
+
+  @Test
+  void noMessageComparesAStoredBirthDateWithStartDate() throws Exception {
+    String rows = "fhir/7,,a,,,,,1949-01-01\nfhir/8,,a,,,,,1949-01-01\nfhir/9,,a,,,,,1949-01-01\n";
+
+    assertThat(site.ingestText(HEADER + rows).toString()).doesNotContain("after start_date");
+    assertThatThrownBy(() -> site.ingestText(HEADER + rows.replace("a,,,", "d,Dahl,,1950-03-07")))
+        .hasMessageContaining("after start_date");
+  }
+
+  @Test
   void deletedPatientLosesOnlyItsOwnRecordsUnderThePrefix() throws Exception {
     int storedCount = site.readRecordIds().size();
 

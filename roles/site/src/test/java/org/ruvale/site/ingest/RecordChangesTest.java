@@ -233,7 +233,8 @@ class RecordChangesTest {
     site.ingestText(header + "r1,007,1950-03-04\nr2,007,1950-03-04");
     assertThat(site.ingestText(header + "r3,7,1961-05-06").changes().added()).isOne();
     assertThatThrownBy(() -> site.ingestText(header + "r1,7,1950-03-04"))
-        .hasMessageContaining("record r2");
+        .hasMessageContainingAll("line 2, column patient_id", "a stored record of the same patient")
+        .hasMessageNotContaining("r2");
     site.ingestText(header + "r1,7,1950-03-04\nr2,7,1950-03-04");
     assertThat(site.ingestText(header + "r4,7,1950-03-04").changes().added()).isOne();
   }
