@@ -220,7 +220,8 @@ class BacklogTest {
     var backlog =
         new Backlog(
             new EpochSchedule(network, NetworkState.EMPTY.applyUpdate(state.build())),
-            new UnpublishedBatches((site, first) -> batches.get(site).stream().skip(first).toList()),
+            new UnpublishedBatches(
+                (site, first) -> batches.get(site).stream().skip(first).toList()),
             0,
             0);
 

@@ -4,12 +4,17 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.site.input.NumericText;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.optout.OptOutList;
+import org.ruvale.site.optout.PatientRecords;
+import org.ruvale.site.optout.PatientRecords.PatientRecord;
 
 /**
  * Adds to a file the withdrawals that the site's state implies: in place of each row of a patient
@@ -50,7 +55,7 @@ record ImpliedWithdrawals(
         upload.snapshot() == null
             ? null
             : new AbsentRecords(upload.snapshot(), file.rows(), upload.rejectedKeys());
-    Iterator<String> optedOutIds = findOptedOutIds(file.rows(), optOuts).iterator();
+    Iterator<String> optedOutIds = findOptedOutIds(file.rows(), optOuts, endRow).iterator();
     Iterator<String> absentIds =
         (absentRecords != null
                 ? absentRecords.findRecordIds(
@@ -81,17 +86,41 @@ record ImpliedWithdrawals(
         rows);
   }
 
-  private static Stream<String> findOptedOutIds(SortedRows rows, OptOutList optOuts) {
+  private Stream<String> findOptedOutIds(SortedRows rows, OptOutList optOuts, long endRow) {
     if (optOuts.getExcludedCount() == 0) {
       return Stream.of();
     }
     int[] indexes =
         IntStream.range(0, rows.getRowCount())
             .parallel()
-            .filter(
-                row -> optOuts.excludesPatient(rows.getRow(row).getIdentifier(PATIENT_ID_INDEX)))
+            .filter(rowIndex -> {
+              EncodedRow row = rows.getRow(rowIndex);
+              return lacksPatientId(row)
+                  || optOuts.excludesPatient(row.getIdentifier(PATIENT_ID_INDEX));
+            })
             .toArray();
-    return IntStream.of(indexes).mapToObj(row -> rows.getRow(row).getRecordId());
+    // A row without a patient_id belongs to the patient of its stored record.
+    long[] keys =
+        IntStream.of(indexes)
+            .filter(row -> lacksPatientId(rows.getRow(row)))
+            .mapToLong(rows::getKey)
+            .toArray();
+    Set<String> excludedRecordIds =
+        new PatientRecords(log, index, environment.threadCount())
+            .findRecordsByKey(optOuts::excludesPatient, keys, endRow).stream()
+                .filter(PatientRecord::isSelected)
+                .map(found -> NumericText.removeZeroFraction(found.recordId()))
+                .collect(Collectors.toSet());
+    return IntStream.of(indexes)
+        .mapToObj(rows::getRow)
+        .filter(row ->
+            !lacksPatientId(row)
+                || excludedRecordIds.contains(NumericText.removeZeroFraction(row.getRecordId())))
+        .map(EncodedRow::getRecordId);
+  }
+
+  private static boolean lacksPatientId(EncodedRow row) {
+    return !row.isWithdrawal() && row.getIdentifier(PATIENT_ID_INDEX).isEmpty();
   }
 
   private void appendWithdrawals(

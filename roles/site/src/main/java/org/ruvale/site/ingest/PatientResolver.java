@@ -96,8 +96,7 @@ final class PatientResolver {
         .findRecords(deletedPatients::contains, 0, history.endRow()).stream()
             .filter(found ->
                 found.isSelected() && found.isLive() && found.recordId().startsWith(prefix))
-            .forEach(
-                found -> withdrawals.add(createWithdrawal(emptyRow, found.recordId())));
+            .forEach(found -> withdrawals.add(createWithdrawal(emptyRow, found.recordId())));
   }
 
   /** Returns the completed rows. The added withdrawals come first, so the upload's rows win. */

@@ -73,17 +73,20 @@ public final class ListedPatients {
         entries.values().stream().map(Map.Entry::getKey).anyMatch(PatientList::looksLikeId);
     List<InputError> errors = new ArrayList<>();
     entries.forEach((key, entry) -> {
-      if (isStored(key) || optOuts.hasEntry(key)) {
+      if (isStored(key) || optOuts.hasExclusion(key)) {
         return;
       }
       if (storedKeysByAnySpelling.get(key.anySpelling()).stream()
-          .anyMatch(stored -> !entries.containsKey(stored) && !optOuts.hasEntry(stored))) {
+          .anyMatch(stored -> !entries.containsKey(stored))) {
         String cause =
             "the site has no such patient, but one whose id differs only in leading zeros, letter case,"
                 + " digit groups or spaces; write the id as the site's files do, and save the column as"
-                + " text. If they are two patients, first undo the opt-out of the other";
+                + " text. If they are two patients, send both to opt-out (not to erase), undo the"
+                + " other's opt-out, and send its records again";
         errors.add(new InputError(entry.getValue(), PatientList.COLUMN, cause));
-      } else if (hasTypicalId && !PatientList.looksLikeId(entry.getKey())) {
+      } else if (hasTypicalId
+          && !optOuts.hasEntry(key)
+          && !PatientList.looksLikeId(entry.getKey())) {
         String cause =
             "the site has no such patient, and the line looks like a header, a title or several ids; name a"
                 + " header patient_id, remove the line, or send that id in a file of its own";

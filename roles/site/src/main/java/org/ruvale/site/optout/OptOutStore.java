@@ -1,6 +1,7 @@
 package org.ruvale.site.optout;
 
 import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -112,11 +113,12 @@ public final class OptOutStore {
   }
 
   private void storeFile(SiteOptOutChange change) throws IOException {
-    files.storeValue(FILE_PREFIX, change.getTimeMillis(), change.toByteString());
+    files.storeValue(
+        FILE_PREFIX + "-" + computeDigest(change), change.getTimeMillis(), change.toByteString());
     changes.put(getKey(change), change);
   }
 
-  /** Returns false if control has a change of that time. */
+  /** Returns false if control has that change. */
   private boolean createRegister(SiteOptOutChange change) {
     try {
       control.writeRegister(getKey(change), 0, change.toByteString());
@@ -129,7 +131,12 @@ public final class OptOutStore {
     }
   }
 
-  private String getKey(SiteOptOutChange change) {
-    return "%s%016d".formatted(keyPrefix, change.getTimeMillis());
+  /** Keys sort by time. After a clock fault and a restore, two changes can have the same time. */
+  String getKey(SiteOptOutChange change) {
+    return "%s%016d-%s".formatted(keyPrefix, change.getTimeMillis(), computeDigest(change));
+  }
+
+  private static String computeDigest(SiteOptOutChange change) {
+    return Hashing.sha256().hashBytes(change.toByteArray()).toString().substring(0, 32);
   }
 }

@@ -2,6 +2,7 @@ package org.ruvale.site.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Maps;
 import java.nio.file.Path;
@@ -18,8 +19,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.site.input.InvalidBatchException;
+import org.ruvale.site.input.PatientList;
 import org.ruvale.site.log.ErasedRows;
 import org.ruvale.site.log.LiveRows;
+import org.ruvale.site.optout.ListedPatients;
 import org.ruvale.site.optout.OptOutChanges;
 import org.ruvale.site.optout.PatientKey;
 import org.ruvale.site.optout.PatientRecords;
@@ -120,6 +123,71 @@ class ImpliedWithdrawalsTest {
 
     assertThat(readLiveRecords()).containsOnlyKeys("r3", "r4");
     assertThat(changes).isEqualTo(new RowChanges(2, 0, 1, 0, 0, 0, 2L, null));
+  }
+
+  @Test
+  void rowWithoutPatientIdIsKeptOutIfItsRecordsLastPatientHasOptedOut() throws Exception {
+    site.ingestText(HEADER + "\n1,out,1\nlive,out,1\nmoved,out,1\nkept,other,1");
+    site.ingestText(HEADER + ",deleted\n1,,,true\nmoved,other,1,");
+    setExclusion("out", true);
+    RowChanges changes =
+        site.ingestText(HEADER + "\n1.0,,2\n01,,2\nlive,,2\nmoved,,2\nkept,,2").changes();
+
+    assertThat(readLiveRecords()).containsOnlyKeys("01", "moved", "kept");
+    assertThat(changes).isEqualTo(new RowChanges(1, 2, 1, 0, 0, 0, 1L, null));
+
+    setExclusion("out", false);
+    site.ingestText(HEADER + "\n1,,2");
+    assertThat(readLiveRecords()).containsKey("1");
+  }
+
+  @Test
+  void scanFromAnyBatchSelectsARecordByItsLastNonEmptyPatientId() throws Exception {
+    site.ingestText(HEADER + "\nr,out,1\nmoved,out,1\nkept,other,1");
+    site.ingestText(HEADER + "\nmoved,,2");
+    site.ingestText(HEADER + "\nmoved,other,3");
+    long lastBatchRow = site.log.getRowCount();
+    site.ingestText(HEADER + "\nr,,4\nmoved,,4\nkept,,4\nnew,,4");
+
+    for (long firstRow : List.of(0L, lastBatchRow)) {
+      assertThat(
+              new PatientRecords(site.log, site.index, 2)
+                  .findRecords("out"::equals, firstRow, site.log.getRowCount()))
+          .extracting(
+              PatientRecord::recordId,
+              PatientRecord::isSelected,
+              PatientRecord::isLive,
+              found -> found.rows().size())
+          .containsExactlyInAnyOrder(tuple("r", true, true, 2), tuple("moved", false, true, 2));
+    }
+  }
+
+  @Test
+  void listWithAnotherSpellingOfAStoredIdIsRejectedWhateverItsEarlierChanges() throws Exception {
+    site.ingestText(HEADER + "\nr0,007,1");
+    for (Map.Entry<String, Boolean> change :
+        List.of(Map.entry("007", true), Map.entry("007", false), Map.entry("7", false))) {
+      setExclusion(change.getKey(), change.getValue());
+      assertThatThrownBy(() -> checkListedIds(Map.of("7", 1L)))
+          .as("after %s", change)
+          .hasMessageContainingAll("line 1", "differs only in leading zeros");
+    }
+
+    // The error's remedy for two patients; afterwards the daily list can repeat 7.
+    checkListedIds(Map.of("7", 1L, "007", 2L));
+    setExclusion("7", true);
+    setExclusion("007", true);
+    setExclusion("007", false);
+    checkListedIds(Map.of("7", 1L));
+  }
+
+  private void checkListedIds(Map<String, Long> linesById) {
+    new ListedPatients(
+            new PatientList(linesById),
+            site.secrets.patientKeys(),
+            new PatientRecords(site.log, site.index, 2),
+            site.log.getRowCount())
+        .checkIds(site.optOuts);
   }
 
   @Test
