@@ -278,8 +278,12 @@ public final class QuerySchedule {
     }
   }
 
+  /** Before the debit, a hedge is over once either side has fetched. */
   private long countHedgedLeases() {
-    return nodes.stream().filter(x -> x.isRunning() && !x.children.isEmpty()).count();
+    return nodes.stream()
+        .filter(x -> x.isRunning() && !x.children.isEmpty())
+        .filter(x -> isDebited || !isCovered(List.of(x), Node::hasFetched))
+        .count();
   }
 
   /** Returns a hedge that would finish before the lease, and records whether its triple is slow. */

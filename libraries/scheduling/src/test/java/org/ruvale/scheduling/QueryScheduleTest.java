@@ -216,6 +216,20 @@ class QueryScheduleTest {
     assertThat(query.grantLeases(() -> groups, 5)).isNotEmpty();
   }
 
+  @Test
+  void secondStalledFetchIsHedgedOnceTheFirstHedgeHasFetched() {
+    List<String> triples = List.of("a", "b", "c", "d", "e");
+    List<TripleGroup> groups = List.of(new TripleGroup(new TaskPlacement(triples), triples));
+    var query = new QuerySchedule(new TripleLoads(_ -> 0), 1, Policy.EARLIEST_FINISH);
+    List<Lease> leases = query.grantLeases(() -> groups, 0);
+    leases.subList(0, 3).forEach(lease -> query.recordFetched(lease, 1));
+
+    query.grantLeases(() -> groups, 4).forEach(hedge -> query.recordFetched(hedge, 4));
+    assertThat(query.isFetched()).isFalse();
+    query.grantLeases(() -> groups, 4).forEach(hedge -> query.recordFetched(hedge, 4));
+    assertThat(query.isFetched()).isTrue();
+  }
+
   /** Returns a query whose leases have fetched, after its debit. */
   private QuerySchedule startQuery(double nowSeconds) {
     var query = new QuerySchedule(loads, 100, Policy.EARLIEST_FINISH);
