@@ -19,6 +19,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Comparison with a general engine](decisions/peers.md)
 - [Measurements of releases 0.2.0 and 0.3.0](decisions/release-measurements.md)
 - [The main job on separate machines](decisions/separate-machines.md)
+- [420M records at 100 sites](decisions/ten-times-the-records.md)
 - [Earlier measurements](decisions/earlier-measurements.md)
 - [Where the time goes](decisions/where-the-time-goes.md)
 - [Review of the cryptographic and privacy code](decisions/privacy-review.md)

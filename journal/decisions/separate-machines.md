@@ -225,3 +225,5 @@ The smallest clusters that answer it are that of the target at 42M, with 100 sit
 
 Before the large run, a cluster of 2-core workers and 14M records asks what a query on 20 triples costs whatever its size, and why uneven links made the run at 42M collapse.
 A third, small cluster compares the remedy for that collapse with its parent commit, which needs a real bottleneck's losses.
+
+The answers are in [ten-times-the-records.md](ten-times-the-records.md) and [link-priorities.md](link-priorities.md#uneven-links).
