@@ -13,4 +13,7 @@
 
 **Tests.** `TaskLoaderTest.onlyTheCurrentPolicyDeclinesAProject`, `AggregatorTest.aWorkerThatCannotCompileAnAdmittedQueryDoesNotEndIt`.
 
+**Gateways** had the same defect after `network add-column`: one that adopted a debited query before it had loaded the column ended it with `plan_changed`. It now keeps the query open for a day
+if a dictionary digest is unknown to it (`QueryRunnerTest.debitedQueryStaysOpenForADayIfTheGatewayLacksItsColumn`).
+
 **Cost.** One read of control for each declined attempt. While all workers of an operator have the old description, such a query is refused at its timeout, as `aggregator_unavailable` with the worker's reason.

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.ruvale.admission.AdmittedPlans;
+import org.ruvale.config.NetworkConfig;
 import org.ruvale.controlclient.ControlException;
 import org.ruvale.controlclient.EpochNumber;
 import org.ruvale.controlclient.QueryId;
@@ -50,6 +51,9 @@ public final class QueryRunner {
   private static final Duration MIN_ADOPTED_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration DEBITED_TIMEOUT = Duration.ofMinutes(1);
+
+  /** How long after its submission a debited query waits for this gateway to load its columns. */
+  private static final Duration DICTIONARY_TIMEOUT = Duration.ofDays(1);
 
   /** Failures of this gateway. They leave the query open, to be adopted instead of refunded. */
   private static final Set<ErrorCode> INTERRUPTION_CODES =
@@ -123,7 +127,8 @@ public final class QueryRunner {
               .metrics()
               .counter("ruvale.gateway.adoptions", "from", own ? "self" : "peer")
               .increment();
-          return finishQuery(query, () -> recompileQuery(query), computeAdoptedTimeout(query));
+          return finishQuery(
+              query, () -> recompileQuery(context.network(), query), computeAdoptedTimeout(query));
         });
   }
 
@@ -241,18 +246,39 @@ public final class QueryRunner {
         query.getTicket());
   }
 
-  private CompiledQuery recompileQuery(ControlQuery query) {
-    ErrorCode code =
-        QueryStates.isDebited(query) ? ErrorCode.PLAN_CHANGED : ErrorCode.RESERVATION_EXPIRED;
+  /** Returns the admitted plan of the adopted {@code query}, or throws its refusal. */
+  static CompiledQuery recompileQuery(NetworkConfig network, ControlQuery query) {
+    ErrorCode code = ErrorCode.RESERVATION_EXPIRED;
     String message =
         "The release or the network's limits have changed since the query was admitted";
-    try {
-      return AdmittedPlans.compileQuery(
-              context.network(), query.getText(), AdmittedPlans.fromQuery(query))
-          .orElseThrow(() -> new ControlException(code, message));
-    } catch (InvalidQueryException e) {
-      throw new ControlException(code, message + ": " + e.getMessage());
+    if (QueryStates.isDebited(query)) {
+      code = ErrorCode.PLAN_CHANGED;
+      if (isAwaitingDictionary(network, query)) {
+        code = ErrorCode.UNAVAILABLE;
+        message = "This gateway's network description lacks a column or level of the query";
+      }
     }
+    try {
+      Optional<CompiledQuery> compiled =
+          AdmittedPlans.compileQuery(network, query.getText(), AdmittedPlans.fromQuery(query));
+      if (compiled.isPresent()) {
+        return compiled.get();
+      }
+    } catch (InvalidQueryException e) {
+      message += ": " + e.getMessage();
+    }
+    throw new ControlException(code, message);
+  }
+
+  /** Returns whether {@code network} lacks a definition of {@code query}, within the timeout. */
+  private static boolean isAwaitingDictionary(NetworkConfig network, ControlQuery query) {
+    List<Integer> digests = query.getDictionaryDigestsList();
+    return query.getAdoptedAtMillis() - query.getSubmittedAtMillis() < DICTIONARY_TIMEOUT.toMillis()
+        && !network
+            .dictionary()
+            .selectDefinitions(digests)
+            .listColumnDigests()
+            .containsAll(digests);
   }
 
   private long getWeight(CompiledQuery compiled) {
