@@ -61,6 +61,7 @@ final class NoiseKeyStore {
 
   private final Set<String> refusedRecipients = new HashSet<>();
   private int storedCount;
+  private boolean hasLoggedWriteFailure;
 
   NoiseKeyStore(
       String operator,
@@ -107,7 +108,9 @@ final class NoiseKeyStore {
   }
 
   /**
-   * Takes this operator's secrets from {@code register}, and returns it with what it should add.
+   * Takes this operator's secrets from {@code register}, and returns it with what it should add. It
+   * adds nothing while the file cannot be written, since {@link #hasThirdKey} needs every entry
+   * after a restore of control.
    *
    * @param order from the same state of control as {@code register}
    */
@@ -161,8 +164,7 @@ final class NoiseKeyStore {
       }
     });
     readEntries(next.build());
-    storeNewEntries();
-    return next.build();
+    return storeNewEntries() ? next.build() : register;
   }
 
   /**
@@ -234,7 +236,8 @@ final class NoiseKeyStore {
     }
   }
 
-  private void storeNewEntries() {
+  /** Returns whether the file has all known entries. */
+  private boolean storeNewEntries() {
     try {
       if (storedCount < knownEntries.size()) {
         var entries =
@@ -244,8 +247,14 @@ final class NoiseKeyStore {
         AtomicFiles.write(file, entries.build().toByteArray());
         storedCount = knownEntries.size();
       }
+      hasLoggedWriteFailure = false;
+      return true;
     } catch (IOException e) {
-      LOGGER.debug("cannot write {} yet: {}", file, e.toString());
+      if (!hasLoggedWriteFailure) {
+        LOGGER.warn("publishing no noise key until {} can be written: {}", file, e.toString());
+      }
+      hasLoggedWriteFailure = true;
+      return false;
     }
   }
 

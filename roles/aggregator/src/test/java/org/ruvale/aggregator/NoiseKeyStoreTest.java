@@ -100,6 +100,17 @@ class NoiseKeyStoreTest {
   }
 
   @Test
+  void publishesNothingUntilItsFileCanBeWritten() throws IOException {
+    Files.delete(directory.resolve("a"));
+    exchangeKeys(List.of("a"));
+    assertThat(register).isEqualTo(AggregatorNoiseKeys.getDefaultInstance());
+
+    Files.createDirectory(directory.resolve("a"));
+    exchangeKeys(active);
+    active.forEach(this::assertKeys);
+  }
+
+  @Test
   void wrapsNothingToAnOperatorUntilControlRecordsItsShareIndex() throws IOException {
     exchangeKeys(active);
     NetworkOrder withoutD = createOrder();
