@@ -33,6 +33,21 @@ final class AvailabilityCheck {
         .toList();
   }
 
+  /** Describes each outage during which a service was not required. */
+  static List<String> listExemptions(History history) {
+    return history.listEvents(Event.Outage.class).stream()
+        .filter(outage -> outage.services().size() < Service.values().length)
+        .map(outage ->
+            "while %s was %s, not required: %s"
+                .formatted(
+                    outage.organization(),
+                    outage.mode(),
+                    Stream.of(Service.values())
+                        .filter(service -> !outage.services().contains(service))
+                        .toList()))
+        .toList();
+  }
+
   /** Returns the required services that did not begin and finish any work within the outage. */
   static List<Service> listMissingServices(History history, Event.Outage outage) {
     return outage.services().stream()

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 /**
  * What a history covers, and its violations.
  *
+ * @param availabilityExemptions the services that were not required during each outage
  * @param resultCount the distinct results, each compared with the oracle
  * @param repeatedResultCount the further results, each compared with its first bytes
  * @param queryWaits of the queries sent during each kind of fault, and of all
@@ -28,6 +29,7 @@ record Report(
     long personCount,
     int faultCount,
     List<String> unreachedFailpoints,
+    List<String> availabilityExemptions,
     int epochCount,
     int batchCount,
     long resultCount,
@@ -67,6 +69,7 @@ record Report(
             .filter(fault -> fault.detail().equals(NOT_REACHED))
             .map(Event.Injection::name)
             .toList(),
+        AvailabilityCheck.listExemptions(history),
         history.indexPublications().size(),
         history.listEvents(Event.Upload.class).size(),
         resultCount,

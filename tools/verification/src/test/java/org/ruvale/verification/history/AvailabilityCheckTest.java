@@ -63,6 +63,16 @@ class AvailabilityCheckTest {
     assertThat(findViolations(Set.of(Service.QUERIES))).hasSize(1);
   }
 
+  @Test
+  void listsTheServicesThatAnOutageDidNotRequire() {
+    events.add(new Event.Outage(100, 200, "a", "killed", ALL_SERVICES));
+    events.add(new Event.Outage(300, 400, "b", "killed", Set.of(Service.QUERIES, Service.COMMITS)));
+
+    assertThat(AvailabilityCheck.listExemptions(new History(Path.of(""), events)))
+        .containsExactly(
+            "while b was killed, not required: [QUERIES_OF_ALL_SITES, ACKNOWLEDGEMENTS, EPOCHS]");
+  }
+
   private List<String> findViolations(Set<Service> services) {
     List<Event> all = new ArrayList<>(events);
     all.add(new Event.Outage(100, 200, "a", "killed", services));
