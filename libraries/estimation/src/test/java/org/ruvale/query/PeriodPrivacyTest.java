@@ -1,5 +1,10 @@
 package org.ruvale.query;
 
+import org.ruvale.query.schema.DataDictionary;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.ruvale.query.DisclosureControlTest.computeFlagLoss;
@@ -115,6 +120,80 @@ class PeriodPrivacyTest {
       assertThat(PlanSimulator.releaseCells(query, totals, new Random(1)).findValues("count"))
           .hasSize(personCount == 9 ? 0 : 36);
     }
+  }
+
+  /** The noise is 2 sqrt(measures) periods / epsilon, and the capacities take up to 5% of epsilon. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "count | 2 | 0.4 | 0.43",
+        "count | 4 | 0.8 | 0.85",
+        "{a: {type: count}, b: {type: count}} | 2 | 0.56 | 0.6"
+      })
+  void differenceOfTwoPeriodsNeedsANoiseOfTenPersons(
+      String measure, int periodCount, double acceptedEpsilon, double refusedEpsilon) {
+    QueryCompiler compiler = createCompiler(25);
+    String refused = formatRareCohort(measure, periodCount, refusedEpsilon);
+
+    assertThatCode(() -> compiler.compile(formatRareCohort(measure, periodCount, acceptedEpsilon)))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> compiler.compile(refused))
+        .isInstanceOf(InvalidQueryException.class)
+        .hasMessageContainingAll("periods", "at least 10 persons", "lower epsilon or budget_share");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMeasures")
+  void defaultNetworkAcceptsTwelveMonthsAtItsLimitButNotTwo(String measure) {
+    QueryCompiler compiler = createCompiler(EPSILON);
+    for (Pricing pricing : List.of(Pricing.DEFAULT, CONCENTRATED)) {
+      assertThatCode(() -> compiler.compile(formatQuery(measure, 1), pricing))
+          .doesNotThrowAnyException();
+      assertThatCode(() -> compiler.compile(formatQuery(measure, 12), pricing))
+          .doesNotThrowAnyException();
+      assertThatThrownBy(() -> compiler.compile(formatQuery(measure, 2), pricing))
+          .hasMessageContaining("difference between two periods");
+    }
+  }
+
+  @ExpectedToFail(
+      value = "A network for exact results has no minimum noise between periods",
+      withExceptions = AssertionError.class)
+  @Test
+  void networkWithoutALimitRefusesAnExactDifferenceOfPeriods() {
+    assertThatThrownBy(
+            () -> COMPILER.compile(formatRareCohort("count", 2, TestQueries.EXACT_EPSILON)))
+        .isInstanceOf(InvalidQueryException.class);
+  }
+
+  @ExpectedToFail(
+      value = "The mean of many periods has less noise than one",
+      withExceptions = AssertionError.class)
+  @Test
+  void differenceOfTwoMeansOfPeriodsHasANoiseOfTenPersons() {
+    CompiledQuery query =
+        createCompiler(EPSILON).compile(formatQuery("count", 36), CONCENTRATED);
+    double variance = query.mechanism().allocations().getFirst().noise().computeVariance();
+
+    assertThat(Math.sqrt(2 * variance / 18)).isGreaterThanOrEqualTo(10);
+  }
+
+  private static QueryCompiler createCompiler(double maxEpsilon) {
+    return new QueryCompiler(
+        new QuerySettings(
+            DataDictionary.DEFAULT,
+            List.of("north"),
+            BigDecimal.valueOf(maxEpsilon),
+            BigDecimal.valueOf(DELTA),
+            10));
+  }
+
+  /** The first period differs from each other one by the persons with {@code d7}. */
+  private static String formatRareCohort(String measure, int periodCount, double epsilon) {
+    return TestQueries.formatQuery(measure, epsilon, 1)
+        + "cohort: period.start_date = '2023-01-01' OR NOT d7\n"
+        + "periods: {every: month, from: 2023-01-01, count: %d}".formatted(periodCount);
   }
 
   private static String formatQuery(String measure, int periodCount) {

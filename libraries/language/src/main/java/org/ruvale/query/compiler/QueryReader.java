@@ -19,6 +19,7 @@ import org.ruvale.query.QuerySettings;
 import org.ruvale.query.disclosure.CapacityBudget;
 import org.ruvale.query.disclosure.DisclosureControl;
 import org.ruvale.query.disclosure.Mechanism;
+import org.ruvale.query.disclosure.PeriodDifferences;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.query.measure.Dimension;
@@ -112,6 +113,9 @@ public final class QueryReader {
     Mechanism mechanism =
         Errors.locate(measureNode, () -> DisclosureControl.protectStudy(study, parameters));
     checkResultSize(mechanism, measureNode);
+    if (calendar.hasPeriods()) {
+      checkPeriodNoise(mechanism);
+    }
 
     var planner = new Planner(episodes, index, variables.getReductions(), startDate.value());
     var tabulation = new Tabulation(filter, groups, mechanism.tallies(), mechanism.fits());
@@ -172,6 +176,14 @@ public final class QueryReader {
       throw root.getField("attrition")
           .createError(
               "attrition would add up the periods; move its conditions to cohort, or count them in a query without periods");
+    }
+  }
+
+  private void checkPeriodNoise(Mechanism mechanism) {
+    try {
+      PeriodDifferences.checkNoise(mechanism, settings.maxEpsilon().doubleValue());
+    } catch (IllegalArgumentException e) {
+      throw root.getField("periods").createError(String.valueOf(e.getMessage()));
     }
   }
 
