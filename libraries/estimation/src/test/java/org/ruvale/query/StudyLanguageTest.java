@@ -1,5 +1,6 @@
 package org.ruvale.query;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -42,6 +43,9 @@ class StudyLanguageTest {
         "measure: {type: cox_regression, time: entry, event: died, bins: [0, 1e15], entry: 1, covariates: {male: male}} | shorten it",
         COX
             + "split_at: [surgery_date], covariates: {late: surgery_date > start_date + 30}} | use COALESCE",
+        COX + "split_at: [surgery_date], covariates: {operated: treated}} | surgery_date IS NOT NULL",
+        COX
+            + "split_at: [surgery_date, entry], covariates: {operated: surgery_date IS NOT NULL}} | no covariate changes at entry",
         COX + "split_at: [entry + 1], covariates: {male: male}} | expected the name of a variable",
         COX + "entry: entry * 0.5, covariates: {male: male}} | decimal places of time",
         COX
@@ -152,6 +156,52 @@ class StudyLanguageTest {
                 Pricing.DEFAULT,
                 _ -> Optional.of(new ReleasedQuery(model, result))))
         .hasMessageContainingAll("variables.score", "unknown variable male");
+  }
+
+  /** The covariate is a calendar year from 2020 to 2089, whose mean is about 2055. */
+  @ParameterizedTest
+  @CsvSource({"0.02, 2020", "-0.02, 2089"})
+  void coxPredictionIsRelativeToTheBoundWithTheLowerHazard(double coefficient, int reference) {
+    CompiledQuery query =
+        compilePrediction("cox_regression, bins: [0, 730]", 2020, List.of(coefficient));
+
+    double expected =
+        TestPopulation.RECORDS.stream()
+            .mapToDouble(x -> 2000 + x.values().getOrDefault("age", 0L))
+            .map(year -> Math.exp(coefficient * (year - reference)))
+            .average()
+            .orElseThrow();
+    assertThat(releaseCell(query).get("mean").asDouble()).isCloseTo(expected, within(0.01));
+  }
+
+  @Test
+  void predictionThatCanSaturateIsRefused() {
+    assertThatThrownBy(() -> compilePrediction("cox_regression, bins: [0, 730]", 0, List.of(0.02)))
+        .hasMessageContainingAll("can reach 42", "min and max narrowed");
+    assertThatThrownBy(
+            () -> compilePrediction("poisson_regression, max: 730", 2020, List.of(-2.0, 0.02)))
+        .hasMessageContaining("can reach 40");
+    CompiledQuery centred =
+        compilePrediction("poisson_regression, max: 730", 2020, List.of(-41.0, 0.02));
+    assertThat(releaseCell(centred).get("mean").asDouble()).isCloseTo(1.18, within(0.02));
+  }
+
+  /** Returns the mean prediction of a released model of one year from {@code minYear} to 2089. */
+  private static CompiledQuery compilePrediction(
+      String typeFields, int minYear, List<Double> coefficients) {
+    CompiledQuery model =
+        TestQueries.compileMeasure(
+            "{type: %s, time: days, event: died, covariates: {y: {value: age + 2000, min: %d, max: 2089}}}"
+                .formatted(typeFields, minYear),
+            1);
+    ObjectNode result = JsonNodeFactory.instance.objectNode();
+    coefficients.forEach(result.putArray("cells").addObject().putArray("coefficients")::add);
+    return COMPILER.compile(
+        TestQueries.formatQuery(
+                "{first: {type: mean, value: score, min: 0, max: 5}}", TestQueries.EXACT_EPSILON, 1)
+            .replace("variables:", "variables:\n  score: {predict: abc}"),
+        Pricing.DEFAULT,
+        _ -> Optional.of(new ReleasedQuery(model, result)));
   }
 
   private static JsonNode releaseCell(CompiledQuery query) {

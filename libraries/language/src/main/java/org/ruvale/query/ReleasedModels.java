@@ -108,19 +108,26 @@ public final class ReleasedModels {
         measure instanceof Measure.EventRegression regression ? regression.model() : null;
     ObjectNode model = JsonNodeFactory.instance.objectNode();
     model.put("link", type == null ? "identity" : type == Measure.Model.LOGISTIC ? "logit" : "log");
-    model.put("intercept", type == Measure.Model.COX ? 0 : values.next().asDouble());
+    double intercept = type == Measure.Model.COX ? 0 : values.next().asDouble();
     model.set("covariates", definition.get("covariates"));
     ObjectNode coefficients = model.putObject("coefficients");
     for (RegressionTerm term : listCovariates(measure)) {
-      if (definition.path("covariates").path(term.name()).has("min")) {
-        coefficients.set(term.name(), values.next());
+      JsonNode bounds = definition.path("covariates").path(term.name());
+      if (bounds.has("min")) {
+        JsonNode coefficient = values.next();
+        coefficients.set(term.name(), coefficient);
+        if (type == Measure.Model.COX) {
+          // Relative to a number of 0, the hazard of a calendar year would overflow or round to 0.
+          double slope = coefficient.asDouble();
+          intercept -= slope * bounds.get(slope < 0 ? "max" : "min").asDouble();
+        }
         continue;
       }
       List<String> levels = term.levels().isEmpty() ? List.of("false", "true") : term.levels();
       ObjectNode byLevel = coefficients.putObject(term.name()).put(levels.getFirst(), 0);
       levels.stream().skip(1).forEach(level -> byLevel.set(level, values.next()));
     }
-    return model;
+    return model.put("intercept", intercept);
   }
 
   private static List<RegressionTerm> listCovariates(Measure measure) {

@@ -33,7 +33,7 @@ final class Predictions {
   /** The inverse link is a table on multiples of the inverse of this, so odds are within 0.4%. */
   private static final long LEVELS_PER_ONE = 128;
 
-  /** Beyond this linear predictor, a probability has rounded to 0 or 1. */
+  /** Beyond this linear predictor, a probability has rounded to 0 or 1, and a rate to 0 or is refused. */
   private static final long MAX_PREDICTOR = 13;
 
   private Predictions() {}
@@ -48,16 +48,30 @@ final class Predictions {
                 node.createError(
                     "only a gateway has the model of the query %s; run this query there, or copy the variable's model from a result's query"
                         .formatted(queryId)));
+    model.checkFields("link", "intercept", "covariates", "coefficients");
+    String link = model.getField("link").readKeyword("identity", "logit", "log");
+    SqlValue predictor;
     try {
-      return readModel(model.checkFields("link", "intercept", "covariates", "coefficients"), scope);
+      predictor = readPredictor(model, scope);
     } catch (InvalidQueryException e) {
       throw node.createError(
           "the model needs variables with the names and types of its own query: " + e.getMessage());
     }
+    double maxPredictor = predictor.value().getRange().max() / Math.pow(10, PREDICTOR_SCALE);
+    if (link.equals("log") && maxPredictor > MAX_PREDICTOR) {
+      throw node.createError(
+          ("the model's linear predictor can reach %d, and the limit is %d; fit it again with each"
+                  + " number's min and max narrowed to its usual values, or with bins")
+              .formatted((long) Math.ceil(maxPredictor), MAX_PREDICTOR));
+    }
+    Expression value =
+        link.equals("identity")
+            ? divideRounded(predictor.value(), LongMath.pow(10, PREDICTOR_SCALE - SCALE))
+            : invertLink(predictor.value(), link.equals("logit"));
+    return SqlValue.ofNumber(value, predictor.present(), SCALE);
   }
 
-  private static SqlValue readModel(DocumentNode model, PersonScope scope) {
-    String link = model.getField("link").readKeyword("identity", "logit", "log");
+  private static SqlValue readPredictor(DocumentNode model, PersonScope scope) {
     Expression predictor = constant(toFixedPoint(model.getField("intercept").readNumber()));
     var conditions = new ArrayList<Expression>();
     for (var entry : model.getField("covariates").readOrderedFields().entrySet()) {
@@ -70,11 +84,7 @@ final class Predictions {
       predictor = add(predictor, addend.value());
       conditions.add(addend.present());
     }
-    Expression value =
-        link.equals("identity")
-            ? divideRounded(predictor, LongMath.pow(10, PREDICTOR_SCALE - SCALE))
-            : invertLink(predictor, link.equals("logit"));
-    return SqlValue.ofNumber(value, andAll(conditions), SCALE);
+    return SqlValue.ofNumber(predictor, andAll(conditions), PREDICTOR_SCALE);
   }
 
   private static SqlValue multiplyNumber(

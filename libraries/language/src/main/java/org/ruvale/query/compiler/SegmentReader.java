@@ -108,6 +108,7 @@ final class SegmentReader {
             < QueryLimits.MAX_COEFFICIENTS,
         "a regression has at most %s coefficients",
         QueryLimits.MAX_COEFFICIENTS);
+    splits.keySet().forEach(split -> checkSplitChangesTerm(split, states, terms));
     List<Factor> strata = readStrata();
     checkSize(
         covariates,
@@ -128,6 +129,23 @@ final class SegmentReader {
     }
     return new Measure.SegmentRegression(
         model, covariates, strata, event, time, WeightReader.readWeight(node, scope, conditions));
+  }
+
+  /** A covariate that was meant to change but is constant would have immortal-time bias. */
+  private void checkSplitChangesTerm(
+      String split, List<Set<String>> states, List<List<RegressionTerm>> terms) {
+    for (Set<String> passed : states) {
+      int before = 1 + states.indexOf(Sets.difference(passed, Set.of(split)));
+      int after = 1 + states.indexOf(passed);
+      if (terms.stream().anyMatch(x -> !x.get(before).equals(x.get(after)))) {
+        return;
+      }
+    }
+    throw node.getField("split_at")
+        .createError(
+            ("no covariate changes at %1$s, so each would have its final value from the start of follow-up;"
+                    + " name it in a covariate, as in covariates: {exposed: %1$s IS NOT NULL}, or remove it from split_at")
+                .formatted(split));
   }
 
   private static void checkSize(
