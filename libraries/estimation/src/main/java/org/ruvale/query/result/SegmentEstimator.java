@@ -33,7 +33,10 @@ import tools.jackson.databind.node.ObjectNode;
  * events the noise hides is left out, and one with too few to release has a null coefficient.
  */
 final class SegmentEstimator {
-  /** The left-out events, in standard deviations of all events, from which there is no fit. */
+  /**
+   * The events that are left out, or whose bias has no bound, from which there is no fit; in
+   * standard deviations of all events.
+   */
   private static final double MAX_OMITTED_DEVIATIONS = 1.5;
 
   /** A number has the level 1 for its coefficient, and 0 for its reference. */
@@ -115,14 +118,19 @@ final class SegmentEstimator {
     omittedCells.addAll(
         listEventCells(listPatterns().stream().filter(x -> !fittedPatterns.contains(x)).toList()));
     Released.NoisyCount events = cells.countUnits(listEventCells(listPatterns()));
-    if (cells.sumCells(omittedCells).count()
-        > MAX_OMITTED_DEVIATIONS * Math.sqrt(events.value() + events.noiseVariance())) {
+    double maxOmittedCount =
+        MAX_OMITTED_DEVIATIONS * Math.sqrt(events.value() + events.noiseVariance());
+    if (cells.sumCells(omittedCells).count() > maxOmittedCount) {
       return Optional.of(
           "the cohort is too small for this epsilon: the noise hides so many levels or strata that a fit without them would be biased; use fewer of them, or raise epsilon");
     }
-    Optional<EstimatingEquations.Root> root = table.fitModel(1);
+    if (cells.sumCells(table.listSingleRiskSetCells()).count() > maxOmittedCount) {
+      return Optional.of(
+          "the noise hides how the hazard changes over the follow-up, so the bias of the fit has no bound; end bins where follow-up ends, use fewer strata or levels, or raise epsilon");
+    }
+    Optional<EstimatingEquations.Root> root = table.fitModel();
     Optional<EstimatingEquations.Root> coarse =
-        measure.model() == Model.COX ? table.fitModel(2) : root;
+        measure.model() == Model.COX ? table.fitCoarseModel() : root;
     if (root.isEmpty() || coarse.isEmpty()) {
       return Optional.of(
           "the terms are collinear with each other or with the strata, at least within the noise; drop or combine some, or raise epsilon");

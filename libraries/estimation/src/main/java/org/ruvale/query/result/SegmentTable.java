@@ -49,21 +49,28 @@ final class SegmentTable {
   private final SegmentStatistics layout;
   private final WeightedCells cells;
   private final List<Pattern> patterns;
+  private final List<List<RiskSet>> riskSetsByStratum;
 
   SegmentTable(Measure.SegmentRegression measure, WeightedCells cells, List<Pattern> patterns) {
     this.measure = measure;
     this.layout = new SegmentStatistics(measure);
     this.cells = cells;
     this.patterns = patterns;
+    this.riskSetsByStratum =
+        IntStream.range(0, layout.countStrata()).mapToObj(this::listRiskSets).toList();
   }
 
-  /** A Cox model's baseline is constant in at least {@code intervalsPerRiskSet} intervals. */
-  Optional<EstimatingEquations.Root> fitModel(int intervalsPerRiskSet) {
+  Optional<EstimatingEquations.Root> fitModel() {
+    return findRoot(riskSetsByStratum);
+  }
+
+  /** Fits a Cox model whose baseline is constant in each pair of adjacent risk sets. */
+  Optional<EstimatingEquations.Root> fitCoarseModel() {
+    return findRoot(riskSetsByStratum.stream().map(SegmentTable::mergePairs).toList());
+  }
+
+  private Optional<EstimatingEquations.Root> findRoot(List<List<RiskSet>> riskSets) {
     int size = patterns.getFirst().design.getDimension();
-    List<List<RiskSet>> riskSets =
-        IntStream.range(0, layout.countStrata())
-            .mapToObj(x -> listRiskSets(x, intervalsPerRiskSet))
-            .toList();
     return EstimatingEquations.findRoot(
         size,
         coefficients -> {
@@ -87,8 +94,20 @@ final class SegmentTable {
    * Returns the event cells of the strata that are left out, because the noise hides their time.
    */
   List<Integer> listUnfollowedCells() {
-    return IntStream.range(0, measure.time() == null ? 0 : layout.countStrata())
-        .filter(stratum -> listRiskSets(stratum, 1).isEmpty())
+    return measure.time() == null ? List.of() : listEventCells(0);
+  }
+
+  /**
+   * Returns the event cells of the strata whose intervals form one risk set. The coarse fit equals
+   * the fine one there, so it does not bound their bias.
+   */
+  List<Integer> listSingleRiskSetCells() {
+    return layout.countIntervals() > 1 ? listEventCells(1) : List.of();
+  }
+
+  private List<Integer> listEventCells(int riskSetCount) {
+    return IntStream.range(0, layout.countStrata())
+        .filter(stratum -> riskSetsByStratum.get(stratum).size() == riskSetCount)
         .boxed()
         .flatMap(stratum -> patterns.stream().map(x -> layout.getEventCell(stratum, x.index)))
         .toList();
@@ -179,7 +198,7 @@ final class SegmentTable {
   /**
    * Merges intervals until their time exceeds its noise. Any last ones join the risk set before.
    */
-  private List<RiskSet> listRiskSets(int stratum, int minIntervalCount) {
+  private List<RiskSet> listRiskSets(int stratum) {
     var riskSets = new ArrayList<RiskSet>();
     var pending = new ArrayList<RiskSet>();
     for (int interval = 0; interval < layout.countIntervals(); interval++) {
@@ -187,8 +206,7 @@ final class SegmentTable {
       RiskSet merged = pending.stream().reduce(RiskSet::merge).orElseThrow();
       boolean isLast = interval == layout.countIntervals() - 1;
       double noise = Math.sqrt(merged.timeVariance * patterns.size());
-      if ((isLast || pending.size() >= minIntervalCount)
-          && merged.sumTimes() > MIN_SIGNAL_TO_NOISE * noise) {
+      if (merged.sumTimes() > MIN_SIGNAL_TO_NOISE * noise) {
         riskSets.add(merged);
         pending.clear();
       } else if (isLast && !riskSets.isEmpty()) {
@@ -196,6 +214,17 @@ final class SegmentTable {
       }
     }
     return riskSets;
+  }
+
+  /** The last of an odd number joins the pair before it. */
+  private static List<RiskSet> mergePairs(List<RiskSet> riskSets) {
+    var merged = new ArrayList<RiskSet>();
+    for (int index = 0; index < riskSets.size(); index++) {
+      RiskSet next = riskSets.get(index);
+      boolean startsPair = index == 0 || (index % 2 == 0 && index < riskSets.size() - 1);
+      merged.add(startsPair ? next : merged.removeLast().merge(next));
+    }
+    return merged;
   }
 
   private RiskSet readInterval(int stratum, int interval) {
