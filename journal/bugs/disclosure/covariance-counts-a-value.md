@@ -11,6 +11,7 @@
 **Test.** `SmallCountTest.tableFitDoesNotGiveThePersonsWithOneValueOfANumber`.
 
 **The standard errors alone.** With two Booleans, `count` and three standard errors were four equations in the four cells. A null intercept would have closed only that design, and not one with
-more terms and impossible patterns. Each standard error is now rounded up to two digits wherever `covariance` is null.
+more terms and impossible patterns. Each standard error is now rounded to two digits wherever `covariance` is null.
+Rounding up took a design of rare events to 2.04 times the width of R. Rounding to the nearest value hides as much, and moves an interval by at most 5% either way.
 That was not enough for two terms that differ in only k persons: a linear model showed 0.23 for 5 persons and 0.17 for 9, which is the outcome's deviation over the root of k.
 So in a linear model or a table of patterns, a level's coefficient is also null if a pair of levels is rare and its information, given the other terms, is at most that of 9 persons.

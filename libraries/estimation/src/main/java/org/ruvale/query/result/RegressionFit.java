@@ -129,14 +129,14 @@ record RegressionFit(double[] coefficients, RealMatrix covariance, int[] shownIn
   }
 
   /**
-   * Where {@code covariance} is withheld, rounds each standard error up to two digits, and widens
+   * Where {@code covariance} is withheld, rounds each standard error to two digits, and adapts
    * its interval. With ten digits, each is one more equation in the counts of the pairs of levels.
    */
   static void roundStandardErrors(ObjectNode cell) {
     JsonNode errors = cell.path("standard_errors");
     for (int index = 0; index < errors.size() && cell.path("covariance").isNull(); index++) {
       if (errors.get(index).isNumber()) {
-        JsonNode error = Estimates.formatShare(errors.get(index).asDouble(), RoundingMode.UP);
+        JsonNode error = Estimates.formatShare(errors.get(index).asDouble(), RoundingMode.HALF_UP);
         double value = cell.get("coefficients").get(index).asDouble();
         double halfWidth = NORMAL_QUANTILE * error.asDouble();
         errors.asArray().set(index, error);

@@ -1,5 +1,6 @@
 package org.ruvale.verification.oracle;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.hipparchus.linear.DiagonalMatrix;
@@ -51,28 +52,29 @@ final class Fits {
   }
 
   /**
-   * Whether {@code cell} withholds a coefficient that at most 9 persons may separate from the other
-   * terms. {@code unitInformation} is the most that one unit adds to the information.
+   * Returns the indexes of all coefficients but the null ones that at most 9 persons may separate
+   * from the other terms. {@code unitInformation} is the most that one unit adds to the information.
    */
-  static boolean withholdsNearlyCollinearTerm(
+  static List<Integer> listExpectedIndexes(
       CellCheck cell, RealMatrix inverse, double unitInformation) {
     double minUnitCount = CellCheck.MIN_CELL_SIZE * cell.noise().unitLimit();
-    return cell.node().path("covariance").isNull()
-        && IntStream.range(0, inverse.getRowDimension())
-            .anyMatch(index ->
-                !cell.node().path("coefficients").path(index).isNumber()
-                    && inverse.getEntry(index, index) * unitInformation * minUnitCount >= 1);
+    return IntStream.range(0, inverse.getRowDimension())
+        .filter(index ->
+            cell.node().path("coefficients").path(index).isNumber()
+                || inverse.getEntry(index, index) * unitInformation * minUnitCount < 1)
+        .boxed()
+        .toList();
   }
 
-  /** Without a covariance, a standard error is rounded up to two digits. */
+  /** Without a covariance, a standard error is rounded to two digits, by at most this factor. */
   static double getMaxErrorRounding(CellCheck cell) {
-    return cell.node().path("covariance").isNull() ? 1.1 : 1;
+    return cell.node().path("covariance").isNull() ? 1.05 : 1;
   }
 
-  /** Expects each coefficient to within {@code tolerance} standard errors. */
+  /** Expects the coefficients at {@code indexes} to within {@code tolerance} standard errors. */
   static void checkCoefficients(
-      CellCheck cell, RealVector coefficients, RealMatrix covariance, double tolerance) {
-    for (int index = 0; index < coefficients.getDimension(); index++) {
+      CellCheck cell, List<Integer> indexes, RealVector coefficients, RealMatrix covariance, double tolerance) {
+    for (int index : indexes) {
       double standardError =
           Math.sqrt(cell.noise().unitLimit() * covariance.getEntry(index, index));
       cell.getField("coefficients")
@@ -90,19 +92,20 @@ final class Fits {
    */
   static void checkEstimates(
       CellCheck cell,
+      List<Integer> indexes,
       RealVector coefficients,
       RealMatrix covariance,
       double maxDispersion,
       double maxRelativeBias,
       double tolerance) {
-    checkCoefficients(cell, coefficients, covariance, tolerance);
-    for (int index = 0; index < coefficients.getDimension(); index++) {
+    checkCoefficients(cell, indexes, coefficients, covariance, tolerance);
+    for (int index : indexes) {
       double standardError =
           Math.sqrt(cell.noise().unitLimit() * covariance.getEntry(index, index));
       cell.getField("standard_errors")
           .getElement(index)
           .expectRange(
-              (1 - tolerance) * standardError - 1e-9,
+              (1 - tolerance) * standardError / getMaxErrorRounding(cell) - 1e-9,
               (1 + tolerance)
                       * getMaxErrorRounding(cell)
                       * Math.hypot(

@@ -3,6 +3,7 @@ package org.ruvale.verification.oracle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hipparchus.linear.ArrayRealVector;
 import org.hipparchus.linear.MatrixUtils;
@@ -103,6 +104,7 @@ record LinearRegressionMeasure(List<Term> terms) implements Measure {
           if (isExact && count > size && residualSum > 1e-9 * yty) {
             Fits.checkEstimates(
                 cell,
+                IntStream.range(0, size).boxed().toList(),
                 coefficients,
                 inverse.scalarMultiply(residualSum / (count - size)),
                 1,

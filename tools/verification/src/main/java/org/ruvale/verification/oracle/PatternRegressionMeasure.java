@@ -150,7 +150,6 @@ record PatternRegressionMeasure(
               ? 2
               : 1;
       Fits.invertIfWellConditioned(fit.information())
-          .filter(x -> !Fits.withholdsNearlyCollinearTerm(cell, x, bins == null ? 0.25 : 1))
           .ifPresent(inverse -> checkExactFit(cell, columns, expected, inverse, maxWidening));
     }
   }
@@ -161,22 +160,25 @@ record PatternRegressionMeasure(
       RealVector expected,
       RealMatrix covariance,
       double maxWidening) {
+    // With its covariance, a fit has shown that each pair of levels has enough persons.
+    double unitInformation = !cell.node().path("covariance").isNull() ? 0 : bins == null ? 0.25 : 1;
+    List<Integer> indexes = Fits.listExpectedIndexes(cell, covariance, unitInformation);
     if (!isCox) {
       double maxDispersion =
           maxWidening * maxWidening * (bins == null ? 1 : MAX_POISSON_DISPERSION);
-      Fits.checkEstimates(cell, expected, covariance, maxDispersion, 0, getTolerance(columns));
+      Fits.checkEstimates(cell, indexes, expected, covariance, maxDispersion, 0, getTolerance(columns));
       if (cell.readNumber("count") <= MAX_UNROUNDED_UNIT_COUNT
           && terms.stream().allMatch(term -> term.magnitude() <= MAX_UNROUNDED_MAGNITUDE)) {
-        Fits.checkCoefficients(cell, expected, covariance, TOLERANCE);
+        Fits.checkCoefficients(cell, indexes, expected, covariance, TOLERANCE);
       }
       return;
     }
-    for (int index = 0; index < expected.getDimension(); index++) {
+    for (int index : indexes) {
       double error = Math.sqrt(cell.noise().unitLimit() * covariance.getEntry(index, index));
       double coefficient = expected.getEntry(index);
       CellCheck releasedError = cell.getField("standard_errors").getElement(index);
       releasedError.expectRange(
-          0.9 * error,
+          0.9 * error / Fits.getMaxErrorRounding(cell),
           maxWidening
               * Fits.getMaxErrorRounding(cell)
               * Math.hypot(2 * error, MAX_BINNING_BIAS * coefficient));

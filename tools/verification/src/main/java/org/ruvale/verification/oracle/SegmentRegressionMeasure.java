@@ -7,8 +7,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.hipparchus.linear.ArrayRealVector;
+import org.hipparchus.linear.RealMatrix;
+import org.hipparchus.linear.RealVector;
 import org.ruvale.verification.oracle.Likelihoods.Observation;
 import tools.jackson.databind.JsonNode;
 
@@ -19,6 +22,7 @@ import tools.jackson.databind.JsonNode;
  *
  * @param terms the event, then the covariates
  * @param edges their outer ones bound the follow-up; empty for a logistic model
+ * @param maxWeight 1 without weights
  */
 record SegmentRegressionMeasure(
     List<Term> terms,
@@ -26,7 +30,8 @@ record SegmentRegressionMeasure(
     List<String> requiredValues,
     int splitCount,
     List<BigDecimal> edges,
-    boolean isCox)
+    boolean isCox,
+    double maxWeight)
     implements Measure {
   private static final int FIRST_SPLIT_KEY = 5;
   private static final double DAYS_PER_YEAR = 365.25;
@@ -87,7 +92,8 @@ record SegmentRegressionMeasure(
         required,
         splits.size(),
         bins == null ? List.of() : bins.edges(),
-        plain.isCox());
+        plain.isCox(),
+        definition.has("weight") ? definition.at("/weight/max").asDouble(10) : 1);
   }
 
   @Override
@@ -118,25 +124,63 @@ record SegmentRegressionMeasure(
     Likelihoods.Maximum fit =
         Likelihoods.findMaximum(observations, shown.size(), isCox, edges.isEmpty());
     Fits.checkCoverage(cell, fit.coefficients());
-    boolean isComplete =
-        cell.node().path("coefficients").valueStream().allMatch(JsonNode::isNumber);
+    JsonNode released = cell.node().path("coefficients");
     for (int index = 0; index < shown.size(); index++) {
-      CellCheck coefficient = cell.getField("coefficients").getElement(index);
-      if (!coefficient.node().isNumber()) {
-        continue;
-      }
-      if (countSupport(rows.selectStrata(shown.get(index)::isActive)) < CellCheck.MIN_CELL_SIZE) {
-        coefficient.reportMismatch("is released, but too few persons of its level have the event");
-      }
-      if (isComplete && cell.noise().isExact(1e4)) {
-        double error = cell.node().path("standard_errors").path(index).asDouble(0);
-        double weightError =
-            keys.get(FIRST_SPLIT_KEY - 1).equals("1") ? 0 : 2 * Scores.MAX_WEIGHT_ERROR;
-        coefficient.expectEstimate(
-            fit.coefficients().getEntry(index),
-            weightError + (isCox ? MAX_GROUPING_ERROR : 1e-3) * error);
+      if (released.path(index).isNumber()
+          && countSupport(rows.selectStrata(shown.get(index)::isActive)) < CellCheck.MIN_CELL_SIZE) {
+        cell.getField("coefficients")
+            .getElement(index)
+            .reportMismatch("is released, but too few persons of its level have the event");
       }
     }
+    boolean isComplete = released.isArray() && released.valueStream().allMatch(JsonNode::isNumber);
+    // No level is left out then, so the fit must be the exact one.
+    if (cell.noise().isExact(1e4)
+        && (isComplete
+            || (countLevelSupport(columns, rows) >= cell.noise().getCertainCount(1)
+                && !hasNearlyEqualWeights(strata, cell.noise().unitLimit())))) {
+      Fits.invertIfWellConditioned(fit.information())
+          .ifPresent(inverse -> checkExactFit(cell, fit.coefficients(), inverse));
+    }
+  }
+
+  private void checkExactFit(CellCheck cell, RealVector expected, RealMatrix inverse) {
+    double weightError = maxWeight == 1 ? 0 : 2 * Scores.MAX_WEIGHT_ERROR;
+    for (int index :
+        Fits.listExpectedIndexes(cell, inverse, maxWeight * (edges.isEmpty() ? 0.25 : 1))) {
+      double error = Math.sqrt(cell.noise().unitLimit() * inverse.getEntry(index, index));
+      cell.getField("coefficients")
+          .getElement(index)
+          .expectEstimate(
+              expected.getEntry(index), weightError + (isCox ? MAX_GROUPING_ERROR : 1e-3) * error);
+    }
+  }
+
+  /** Returns the least support of any level, or of a number's values other than any one. */
+  private long countLevelSupport(List<DesignColumn> columns, Strata rows) {
+    var levels = new ArrayList<Predicate<Stratum>>();
+    for (int keyIndex = 1; keyIndex < terms.size(); keyIndex++) {
+      levels.addAll(DesignColumn.listLevels(keyIndex, columns));
+    }
+    for (DesignColumn number : columns.stream().filter(x -> x.numberIndex() > 0).toList()) {
+      rows.elements().stream()
+          .map(row -> number.readValue(row, terms))
+          .distinct()
+          .forEach(value -> levels.add(row -> number.readValue(row, terms) != value));
+    }
+    return levels.stream().map(rows::selectStrata).mapToLong(this::countSupport).min().orElseThrow();
+  }
+
+  /** The manual's limit is approximate, so a fit is expected only from twice that limit. */
+  private boolean hasNearlyEqualWeights(Strata units, int unitLimit) {
+    double mean =
+        units.elements().stream().mapToDouble(x -> x.unitCount() * x.readNumber(4)).sum()
+            / units.countUnits();
+    double squares =
+        units.elements().stream()
+            .mapToDouble(x -> x.unitCount() * Math.pow(x.readNumber(4) - mean, 2))
+            .sum();
+    return squares < 2 * CellCheck.MIN_CELL_SIZE * unitLimit * Math.pow(maxWeight - 1, 2);
   }
 
   private long countSupport(Strata strata) {

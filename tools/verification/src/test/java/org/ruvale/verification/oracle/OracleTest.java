@@ -1,5 +1,6 @@
 package org.ruvale.verification.oracle;
 
+import java.util.stream.DoubleStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.ruvale.verification.oracle.EpochLinks.NO_PERSON;
@@ -357,6 +358,50 @@ class OracleTest {
             listMismatches(query, formatResult(2, cell)).stream()
                 .noneMatch(x -> x.contains("withholds its estimate")))
         .isEqualTo(isExpected);
+  }
+
+  /** Each level has 100 events in 2,500 days, so the coefficient is 0. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'coefficients': [2.6817, 0], 'standard_errors': [0.1, 0.14] | true",
+        "'coefficients': [2.6817, 0.05], 'standard_errors': [0.1, 100] | false",
+        "'coefficients': [2.6817, null], 'standard_errors': [0.1, null], 'warning': 'noise' | false",
+        "'coefficients': null, 'warning': 'noise' | false"
+      })
+  void segmentFitNeedsEachSupportedCoefficientWithinTheOraclesError(
+      String fields, boolean isExpected) throws IOException {
+    addNumberedPersons();
+    String query =
+        ("{%s, measure: {type: poisson_regression, time: 10, max: 10, event: bmi < 20 OR bmi >= 50,"
+                + " weight: {inverse_probability: 'CASE WHEN bmi < 35 THEN 1.0 ELSE 0.5 END', treatment: TRUE, max: 2},"
+                + " covariates: {large: bmi >= 35}}, epsilon: 1e15}")
+            .formatted(BMI_VARIABLE);
+
+    assertThat(
+            isAccepted(
+                query, formatResult(2, "'count': 500, 'terms': ['intercept', 'large'], " + fields)))
+        .isEqualTo(isExpected);
+  }
+
+  /** Four persons separate {@code a} from {@code b}, so only those two coefficients may be null. */
+  @Test
+  void withheldCoefficientDoesNotExemptTheOthers() throws IOException {
+    addNumberedPersons();
+    String query =
+        ("{%s, measure: {type: logistic_regression, outcome: bmi < 20 OR bmi BETWEEN 35.2 AND 45.1,"
+                + " covariates: {a: bmi >= 35, b: bmi >= 35.4}}, epsilon: 1e15}")
+            .formatted(BMI_VARIABLE);
+    String cell =
+        "'count': 500, 'terms': ['intercept', 'a', 'b'], 'coefficients': [%s, null, null], 'odds_ratios': [%s, null, null],"
+            + " 'standard_errors': [0.13, null, null], 'covariance': null, 'warning': 'too few persons'";
+
+    assertThat(
+            DoubleStream.of(100.0 / 150, 0.7)
+                .filter(x -> isAccepted(query, formatResult(2, cell.formatted(Math.log(x), x)))))
+        .containsExactly(100.0 / 150);
   }
 
   /** Adds epoch 2, in which 500 persons have a last bmi from 10.0 to 59.9, each a different one. */
