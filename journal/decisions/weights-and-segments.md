@@ -37,5 +37,28 @@ Three of the cancer paper's 27 estimates were null there; its 55 other deaths, f
 
 The planner estimates 29,000 gates for each record for 8 weighted Cox models by `for_each`, and 263,000 for 76, of a limit of 400,000. Those need a worker's heap of 1.2 GiB.
 
-The test first required the effect of surgery within 0.3 of log 0.5. One cluster gave -0.29, with a standard error of about 0.12, and passed the comparison with R. The bound now follows the interval.
-Whether that run was chance or a heavy tail of the noise on the time of small risk sets was not examined.
+## The effect of surgery in `PapersTest`
+
+The test first required it within 0.3 of log 0.5, and one cluster gave -0.29. A bound by the interval then failed too, at -0.15 with a half width of 0.89. The assumed standard error of 0.12 was wrong: it is about 0.2.
+
+| on the 4,175 linked cases, with 852 events | estimate | standard deviation | mean standard error |
+|---|---|---|---|
+| R on the pooled records | -0.647 | | 0.084 |
+| the cluster without noise | -0.649 | | 0.084 |
+| 2,000 draws of the paper's noise in plaintext | -0.655 | 0.182 | 0.213 |
+| 40 draws on the cluster | -0.606 | 0.174 | 0.208 |
+
+So the estimator is unbiased, and the bound of 0.3 was 1.6 standard deviations. The plaintext intervals covered R's value in 99.1%. In 0.8% of the draws there is no fit: the late intervals of the distant stage
+merge into one risk set with over 200 events, in which the noise makes a pattern's time negative. Requiring 10 standard deviations for a risk set, not 5, lowered the deviation to 0.166 but withheld 2.6%.
+
+The test now bounds the same query without noise: within 0.02 of R and 0.15 of log 0.5. The noisy fit must agree with R unless it is null, and the seeded `SurgeryCoverageTest` bounds its bias, coverage and nulls.
+
+## Faults that a review found
+
+| fault | fix |
+|---|---|
+| A split that changed no covariate was accepted, so an `exists` gave immortal-time bias. | It is refused. |
+| A Cox prediction from a calendar year saturated at exp(13). | Each number counts from its bound with the lower hazard, which keeps five digits; the middle of a wide range would round usual values to 0. A log link that can still saturate is refused. |
+| The coarse Cox fit merged at least two intervals, which the noise may already have done. The bias bound was then 0. | It merges pairs of the fine risk sets, and withholds the fit if strata with a single one hold many events. A weighted, stratified and split model of 5,000 persons is now released in 54% of runs, not 97%. |
+| The oracle skipped a whole fit for one null coefficient, accepted any null of a segmented model, and took its tolerance from the result. | It decides each null and tolerance from its own fit. |
+| `age_on` of an earlier date separates ages above 90. | Documented. A cap on the birth month would give wrong ages on earlier dates, and earlier records separate them anyway. |

@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import org.ruvale.client.GatewayClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -37,6 +38,9 @@ class PapersTest {
 
   /** The papers' thresholds are below 150 events, and their noise is below 15. */
   private static final int CERTAIN_EVENT_COUNT = 220;
+
+  /** The noise withholds this fit in 1% of runs, which {@code SurgeryCoverageTest} bounds. */
+  private static final List<String> SPLIT_MODEL_ROWS = List.of("cancer operated", "cancer elderly");
 
   private static TestCluster cluster;
   private static final List<String> POOLED_FILES = new ArrayList<>();
@@ -90,15 +94,30 @@ class PapersTest {
 
   @Test
   void cancerSurvivalFindsTheEffectOfSurgery() throws Exception {
-    Map<String, JsonNode> estimates = checkPaper("cancer_survival", 2);
+    checkPaper("cancer_survival", 2);
 
-    // Each cluster draws new noise, so the bound is that of comparePooled, on a bounded interval.
-    JsonNode effect = estimates.get("cancer operated");
-    double halfWidth = (effect.get("upper").asDouble() - effect.get("lower").asDouble()) / 2;
-    assertThat(halfWidth).isLessThan(-Math.log(0.5));
-    assertThat(effect.get("estimate").asDouble())
-        .isNegative()
-        .isCloseTo(Math.log(0.5), within(2.5 * halfWidth));
+    // The paper's noise on this effect has a standard deviation of 0.18, so bound it without noise.
+    Path queries = ROOT.resolve("examples/papers/cancer_survival");
+    String query =
+        Files.readString(queries.resolve("cohort.yaml"))
+            + Files.readString(queries.resolve("models.yaml"))
+                .replaceAll("budget_share: .*", "epsilon: 1e15");
+    GatewayClient client = cluster.createProject("exact");
+    JsonNode fit = client.runQuery(query).parseBody().at("/measures/cancer/0");
+    assertThat(fit.at("/coefficients/0").asDouble()).isCloseTo(Math.log(0.5), within(0.15));
+    List<JsonNode> pooled =
+        JsonMapper.shared()
+            .readTree(getPooledFile("cancer_survival"))
+            .valueStream()
+            .filter(row -> SPLIT_MODEL_ROWS.contains(row.get("name").asString()))
+            .toList();
+    assertThat(pooled).hasSameSizeAs(SPLIT_MODEL_ROWS);
+    for (int index = 0; index < pooled.size(); index++) {
+      assertThat(fit.get("coefficients").get(index).asDouble())
+          .isCloseTo(pooled.get(index).get("estimate").asDouble(), within(0.02));
+      assertThat(fit.get("standard_errors").get(index).asDouble())
+          .isCloseTo(pooled.get(index).get("error").asDouble(), within(0.005));
+    }
   }
 
   /** The intervals allow for three correlated stays of each person, which is a factor of 1.73. */
@@ -134,13 +153,17 @@ class PapersTest {
     assertThat(budget.get("rho_spent").asDouble())
         .isLessThan(0.5001 * budget.get("rho_total").asDouble());
 
-    Path output = cluster.directory.resolve(name + "-pooled.json");
+    Path output = getPooledFile(name);
     var command =
         new ArrayList<>(List.of("Rscript", "src/test/r/pooled_" + name + ".R", output.toString()));
     command.addAll(POOLED_FILES);
     CommandResult.runProgram(new ProcessBuilder(command));
     comparePooled(estimates, JsonMapper.shared().readTree(output), maxWidthRatio);
     return estimates;
+  }
+
+  private static Path getPooledFile(String name) {
+    return cluster.directory.resolve(name + "-pooled.json");
   }
 
   /** The noise is part of each interval, and exceeds 2.5 of its half widths once in a million. */
@@ -153,9 +176,11 @@ class PapersTest {
       assertThat(estimates).containsKey(name);
       JsonNode actual = estimates.get(name);
       if (actual.get("estimate").isNull()) {
-        assertThat(expected.path("events").asInt(Integer.MAX_VALUE))
-            .as("events of the null %s", name)
-            .isLessThan(CERTAIN_EVENT_COUNT);
+        if (!SPLIT_MODEL_ROWS.contains(name)) {
+          assertThat(expected.path("events").asInt(Integer.MAX_VALUE))
+              .as("events of the null %s", name)
+              .isLessThan(CERTAIN_EVENT_COUNT);
+        }
         continue;
       }
       double halfWidth = Z * expected.get("error").asDouble();
