@@ -1,5 +1,7 @@
 package org.ruvale.query;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.query.TestQueries.COMPILER;
@@ -92,6 +94,36 @@ class DependentVariablesTest {
                 .map(cell -> cell.at("/group/a").toString().replaceAll("\"\\[|,.*", ""))
                 .collect(Collectors.joining(" ")))
         .isEqualTo(expectedValues);
+  }
+
+  @ExpectedToFail(
+      value = "The cap of 90 applies to each age, and not to the birth month",
+      withExceptions = AssertionError.class)
+  @Test
+  void ageOnAnEarlierDateDoesNotSeparateAgesAbove90() {
+    Plan plan =
+        COMPILER
+            .compile(
+                """
+                variables: {a: {aggregate: last, value: age_on(start_date - 7305)}}
+                cohort: a >= 80
+                measure: {type: count}
+                epsilon: 1
+                """)
+            .plan();
+    List<long[]> totals =
+        Stream.of(1920, 1930)
+            .map(year -> {
+              Map<String, Long> values = new HashMap<>(createRecord("2024-01-01", 1));
+              values.put("age", 90L);
+              values.put(
+                  ColumnEncoding.BIRTH_MONTH.name(),
+                  ColumnEncoding.computeBirthMonth(LocalDate.of(year, 1, 1)));
+              return PlanSimulator.computeTotals(plan, List.of(values));
+            })
+            .toList();
+
+    assertThat(totals.getFirst()).isEqualTo(totals.getLast());
   }
 
   @Test
