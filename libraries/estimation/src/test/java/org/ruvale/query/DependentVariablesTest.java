@@ -1,7 +1,5 @@
 package org.ruvale.query;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.query.TestQueries.COMPILER;
@@ -9,6 +7,7 @@ import static org.ruvale.query.TestQueries.COMPILER;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.plan.Plan;

@@ -1,11 +1,8 @@
 package org.ruvale.query;
 
-import org.ruvale.query.schema.DataDictionary;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.ruvale.query.DisclosureControlTest.computeFlagLoss;
 import static org.ruvale.query.DisclosureControlTest.convertRho;
@@ -23,10 +20,13 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
+import org.ruvale.query.schema.DataDictionary;
 
 /** The privacy loss of a person who is a unit of every period. */
 class PeriodPrivacyTest {
@@ -122,7 +122,9 @@ class PeriodPrivacyTest {
     }
   }
 
-  /** The noise is 2 sqrt(measures) periods / epsilon, and the capacities take up to 5% of epsilon. */
+  /**
+   * The noise is 2 sqrt(measures) periods / epsilon, and the capacities take up to 5% of epsilon.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -172,8 +174,7 @@ class PeriodPrivacyTest {
       withExceptions = AssertionError.class)
   @Test
   void differenceOfTwoMeansOfPeriodsHasANoiseOfTenPersons() {
-    CompiledQuery query =
-        createCompiler(EPSILON).compile(formatQuery("count", 36), CONCENTRATED);
+    CompiledQuery query = createCompiler(EPSILON).compile(formatQuery("count", 36), CONCENTRATED);
     double variance = query.mechanism().allocations().getFirst().noise().computeVariance();
 
     assertThat(Math.sqrt(2 * variance / 18)).isGreaterThanOrEqualTo(10);

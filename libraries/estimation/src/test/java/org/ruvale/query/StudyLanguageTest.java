@@ -1,12 +1,12 @@
 package org.ruvale.query;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.ruvale.query.ConfoundedPopulation.WEIGHT;
 import static org.ruvale.query.TestQueries.COMPILER;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -43,7 +43,8 @@ class StudyLanguageTest {
         "measure: {type: cox_regression, time: entry, event: died, bins: [0, 1e15], entry: 1, covariates: {male: male}} | shorten it",
         COX
             + "split_at: [surgery_date], covariates: {late: surgery_date > start_date + 30}} | use COALESCE",
-        COX + "split_at: [surgery_date], covariates: {operated: treated}} | surgery_date IS NOT NULL",
+        COX
+            + "split_at: [surgery_date], covariates: {operated: treated}} | surgery_date IS NOT NULL",
         COX
             + "split_at: [surgery_date, entry], covariates: {operated: surgery_date IS NOT NULL}} | no covariate changes at entry",
         COX + "split_at: [entry + 1], covariates: {male: male}} | expected the name of a variable",

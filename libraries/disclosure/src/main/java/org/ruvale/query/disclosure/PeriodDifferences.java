@@ -33,7 +33,8 @@ public final class PeriodDifferences {
     // A person can add to every vector, so the vectors' inverse variances add up.
     double precision =
         mechanism.allocations().stream()
-            .mapToDouble(x -> Math.pow(x.unitSensitivity(), 2) / x.noise().computeVariance())
+            .mapToDouble(
+                x -> Math.pow((double) x.unitSensitivity(), 2) / x.noise().computeVariance())
             .sum();
     double deviation = Math.sqrt(2 / precision);
     checkArgument(

@@ -129,8 +129,8 @@ record RegressionFit(double[] coefficients, RealMatrix covariance, int[] shownIn
   }
 
   /**
-   * Where {@code covariance} is withheld, rounds each standard error to two digits, and adapts
-   * its interval. With ten digits, each is one more equation in the counts of the pairs of levels.
+   * Where {@code covariance} is withheld, rounds each standard error to two digits, and adapts its
+   * interval. With ten digits, each is one more equation in the counts of the pairs of levels.
    */
   static void roundStandardErrors(ObjectNode cell) {
     JsonNode errors = cell.path("standard_errors");

@@ -33,7 +33,10 @@ final class Predictions {
   /** The inverse link is a table on multiples of the inverse of this, so odds are within 0.4%. */
   private static final long LEVELS_PER_ONE = 128;
 
-  /** Beyond this linear predictor, a probability has rounded to 0 or 1, and a rate to 0 or is refused. */
+  /**
+   * Beyond this linear predictor, a probability has rounded to 0 or 1, and a rate to 0 or is
+   * refused.
+   */
   private static final long MAX_PREDICTOR = 13;
 
   private Predictions() {}

@@ -53,7 +53,8 @@ final class Fits {
 
   /**
    * Returns the indexes of all coefficients but the null ones that at most 9 persons may separate
-   * from the other terms. {@code unitInformation} is the most that one unit adds to the information.
+   * from the other terms. {@code unitInformation} is the most that one unit adds to the
+   * information.
    */
   static List<Integer> listExpectedIndexes(
       CellCheck cell, RealMatrix inverse, double unitInformation) {
@@ -73,7 +74,11 @@ final class Fits {
 
   /** Expects the coefficients at {@code indexes} to within {@code tolerance} standard errors. */
   static void checkCoefficients(
-      CellCheck cell, List<Integer> indexes, RealVector coefficients, RealMatrix covariance, double tolerance) {
+      CellCheck cell,
+      List<Integer> indexes,
+      RealVector coefficients,
+      RealMatrix covariance,
+      double tolerance) {
     for (int index : indexes) {
       double standardError =
           Math.sqrt(cell.noise().unitLimit() * covariance.getEntry(index, index));

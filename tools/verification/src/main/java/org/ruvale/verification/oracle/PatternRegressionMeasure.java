@@ -166,7 +166,8 @@ record PatternRegressionMeasure(
     if (!isCox) {
       double maxDispersion =
           maxWidening * maxWidening * (bins == null ? 1 : MAX_POISSON_DISPERSION);
-      Fits.checkEstimates(cell, indexes, expected, covariance, maxDispersion, 0, getTolerance(columns));
+      Fits.checkEstimates(
+          cell, indexes, expected, covariance, maxDispersion, 0, getTolerance(columns));
       if (cell.readNumber("count") <= MAX_UNROUNDED_UNIT_COUNT
           && terms.stream().allMatch(term -> term.magnitude() <= MAX_UNROUNDED_MAGNITUDE)) {
         Fits.checkCoefficients(cell, indexes, expected, covariance, TOLERANCE);

@@ -127,7 +127,8 @@ record SegmentRegressionMeasure(
     JsonNode released = cell.node().path("coefficients");
     for (int index = 0; index < shown.size(); index++) {
       if (released.path(index).isNumber()
-          && countSupport(rows.selectStrata(shown.get(index)::isActive)) < CellCheck.MIN_CELL_SIZE) {
+          && countSupport(rows.selectStrata(shown.get(index)::isActive))
+              < CellCheck.MIN_CELL_SIZE) {
         cell.getField("coefficients")
             .getElement(index)
             .reportMismatch("is released, but too few persons of its level have the event");
@@ -168,7 +169,11 @@ record SegmentRegressionMeasure(
           .distinct()
           .forEach(value -> levels.add(row -> number.readValue(row, terms) != value));
     }
-    return levels.stream().map(rows::selectStrata).mapToLong(this::countSupport).min().orElseThrow();
+    return levels.stream()
+        .map(rows::selectStrata)
+        .mapToLong(this::countSupport)
+        .min()
+        .orElseThrow();
   }
 
   /** The manual's limit is approximate, so a fit is expected only from twice that limit. */

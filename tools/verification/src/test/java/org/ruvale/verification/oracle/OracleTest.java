@@ -1,6 +1,5 @@
 package org.ruvale.verification.oracle;
 
-import java.util.stream.DoubleStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.ruvale.verification.oracle.EpochLinks.NO_PERSON;
@@ -9,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.DoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -394,13 +395,15 @@ class OracleTest {
         ("{%s, measure: {type: logistic_regression, outcome: bmi < 20 OR bmi BETWEEN 35.2 AND 45.1,"
                 + " covariates: {a: bmi >= 35, b: bmi >= 35.4}}, epsilon: 1e15}")
             .formatted(BMI_VARIABLE);
-    String cell =
-        "'count': 500, 'terms': ['intercept', 'a', 'b'], 'coefficients': [%s, null, null], 'odds_ratios': [%s, null, null],"
-            + " 'standard_errors': [0.13, null, null], 'covariance': null, 'warning': 'too few persons'";
+    DoubleFunction<String> formatCell =
+        odds ->
+            ("'count': 500, 'terms': ['intercept', 'a', 'b'], 'coefficients': [%s, null, null], 'odds_ratios': [%s, null, null],"
+                    + " 'standard_errors': [0.13, null, null], 'covariance': null, 'warning': 'too few persons'")
+                .formatted(Math.log(odds), odds);
 
     assertThat(
             DoubleStream.of(100.0 / 150, 0.7)
-                .filter(x -> isAccepted(query, formatResult(2, cell.formatted(Math.log(x), x)))))
+                .filter(x -> isAccepted(query, formatResult(2, formatCell.apply(x)))))
         .containsExactly(100.0 / 150);
   }
 
