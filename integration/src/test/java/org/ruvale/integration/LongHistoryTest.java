@@ -62,7 +62,7 @@ class LongHistoryTest {
       long epoch = checked.ingestFile(SITES.getFirst(), writeHistory(checked.cluster.directory));
       // The oracle reads an epoch at its first query.
       checked.checkQuery(createEpisodeQuery(0), epoch);
-      List<String> queries = new ArrayList<>(List.of(createAllUnitsQuery(), PERIODS_QUERY));
+      List<String> queries = new ArrayList<>(List.of(createAllUnitsQuery()));
       IntStream.rangeClosed(1, 4)
           .mapToObj(LongHistoryTest::createEpisodeQuery)
           .forEach(queries::add);
@@ -71,6 +71,8 @@ class LongHistoryTest {
           TaskGroup.mapConcurrently(queries, queries.size(), x -> checked.checkQuery(x, epoch));
 
       assertThat(results).allMatch(result -> CheckedCluster.countReleasedCells(result) > 0);
+      assertThat(CheckedCluster.countReleasedCells(checked.checkQuery(PERIODS_QUERY, epoch)))
+          .isPositive();
       assertThat(workers).allMatch(worker -> worker.findProcess().isPresent());
     }
   }
