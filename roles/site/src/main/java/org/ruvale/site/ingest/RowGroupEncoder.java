@@ -366,7 +366,9 @@ final class RowGroupEncoder {
               LocalDate.of(Integer.parseInt(birthYear), 1, 1), LocalDate.ofEpochDay(startDate))
           .ifPresent(age -> values[values.length - 1] = age);
     }
-    statistics.ageCount += values[values.length - 1] == RowGroup.NULL ? 0 : 1;
+    if (values[values.length - 1] != RowGroup.NULL || !hasUploadedBirthDate(row)) {
+      statistics.ageCount++;
+    }
   }
 
   private <T> T parseCell(Row row, InputColumn<T> column) {

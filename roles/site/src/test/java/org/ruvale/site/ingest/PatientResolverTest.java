@@ -77,6 +77,15 @@ class PatientResolverTest {
   }
 
   @Test
+  void noteOnAgesDoesNotDependOnAStoredBirthDate() throws Exception {
+    String rows = "fhir/7,,d,Dahl,,1950,,2024-01-01\nfhir/8,,a,,,,,1949-01-01\n";
+
+    assertThat(site.ingestText(HEADER + rows).toString())
+        .contains("partial_birth_date")
+        .doesNotContain("no row has an age");
+  }
+
+  @Test
   void deletedPatientLosesOnlyItsOwnRecordsUnderThePrefix() throws Exception {
     int storedCount = site.readRecordIds().size();
 
