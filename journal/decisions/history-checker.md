@@ -216,6 +216,35 @@ the whole mix, and corrections are no cover. The check was left to fail. A fix m
 
 Seed 2 had five sites and four operators. No query was refused for a failure while an operator was cut off, killed or on old disks, and the longest wait was 2.7 s. With a gateway cut off it was 4.5 s. Its 210 results broke no promise.
 
+## An independent check before release 0.4.0
+
+A second recorder and checker, written from the docs alone and not in this repository, used the HTTP APIs of commit 3b773ca4. It ran once, for 330 s, on 28 local nodes: four operators, four sites of which two
+kept standby shares, and shufflers at two organizations. Epochs were cut every 5 s, with a mix delay of 4 s. It generated about 7,900 persons and computed their true counts itself, so it used neither the oracle nor the layouts.
+Each batch had marker persons, whose count showed which epochs had it.
+
+The 19 faults killed or paused several nodes at once: each operator in turn, two operators, sites, shufflers, linkers, gateways, two control members, and all nodes. In five, nodes returned on old or empty disks.
+
+| promise | evidence |
+|---|---|
+| one epoch, complete or refused | 991 results at 56 epochs: 606 equal to the true counts, and 385 within their noise |
+| acknowledged batches | 213 uploads and 52 snapshots, each in every epoch that was cut after its acknowledgement |
+| no cell below 10 | 16,296 released cells; all 3,492 with a true count of 1 to 9 were suppressed |
+| exact ledger | In 12 projects the debits equalled the distinct results. Two spent exactly their budget. None of 1,040 reads lacked the debit of an earlier result |
+| identical retries | 1,662 had the same bytes. Four noisy queries, in seven projects, had the same cells while each operator was down in turn |
+| standby shares | 90 new results while one operator and one or both of those sites were down; the longest wait was 2.3 s |
+| opt-outs last | 51 opt-outs and 2 erasures; none of 70,502 rows that were sent again was stored |
+| witnesses | After all data directories returned to epoch 9, control halted, and accepted none of 125 requests |
+| restore | With control from epoch 9 and the other nodes' final disks, all 991 results and all budgets were the same. The new epoch had the same counts, and the opt-outs held |
+
+**No promise was broken.** The checker found each of five planted violations. It also reported one stale epoch, which was its own error: two generated queries differed only in an unused field, so the second was a retry.
+The rule now compares the fields that are sent, and ran on the same history.
+
+`ruvale verify --seed 60417 --people 10000 --aggregator-operators 4 --standby-sites 2` ran beside it, with all faults but `clock`: 54 faults, 26 epochs, 164 batches, 531 results, 616 retries and no violation.
+At a load average of about 50 on 32 cores, it had 178 of 564 queries refused, 110 of them in bursts.
+
+Only `verify` covered lost links and separation. Neither covered power loss, clocks, the removal of erased rows from disks, the amount of cover in a mix, an operator's replacement, or privacy against an operator.
+The second checker had only counts and rates, and no typing errors. Its sites each fit in one standby chunk, so it hardly tested the division of shares and leases among workers.
+
 ## Seeds that failed
 
 Run these again after a change to the code that they name.
