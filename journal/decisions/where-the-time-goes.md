@@ -458,3 +458,91 @@ Run 2 at 5 queries/s, which was chosen beforehand: p50 5.9 s and p99 9.8 s, agai
 
 The last sites to commit have more work: 3.96 and 3.35 times the median site's rows. The mix still starts after them and takes 45% of the time,
 with 44% of the cores idle or waiting for the disk. At 4,487 core-s, even full cores would need 140 s, and the sites' 2,948 core-s alone nearly reach the target.
+
+## The fourth run at full size
+
+Release 0.3.0 (d5340e43) against commit 2c379492, with the population, the machine's type and the hard links of the third run. Each commit loaded a cluster once.
+Then they ran alternately, three times each, from stopped nodes. The measured phase follows 30 queries, and 115 in the third run, so its nodes are colder.
+
+```sh
+RUVALE_JAVA_OPTIONS=-Xmx4g ./ruvale bench --cluster DIR --warm-up 0 --defer-check --phase rate=1,duration=30 --phase rate=5,duration=40
+    ... --phase rate=5,duration=21,kill=aggregator-a-1    # only in run 3 of 2c379492
+./ruvale bench --cluster DIR --warm-up 0 --sequential 1
+```
+
+**The oracle checked 366 answers of 2c379492, on 11 epochs, in 176 s, and none was wrong:** all 335 of run 3, the last 15 of run 2, and the checking run's 16.
+Its 446 earlier answers, nearly all of runs 1 and 2, were dropped unchecked to bound the check's time. The answers of 0.3.0 were not checked, because its oracle aborts at this size.
+
+Runs 1, 2 and 3. Costs are for each submitted query; those of 0.3.0 are converted from its figures for each released one.
+
+| figure | 0.3.0 | 2c379492 | target | limit |
+|---|---|---|---|---|
+| **5 queries/s, 200 queries:** refused | 17, 19, 21 | 0, 0, 0 | 0, met | |
+| p99 of the answers, s | 28.4, 21.0, 29.6 | **22.3**, 6.1, 8.8 | 0.7, missed | |
+| p50 of the answers, s | 11.3, 10.1, 10.3 | 7.1, 3.3, 5.9 | | 0.012 |
+| answers a second | 3.4, 3.5, 3.3 | 4.5, 4.7, 4.6 | | |
+| core-s | 7.9, 7.7, 7.9 | 6.4, 5.7, 5.9 | 1.5, missed | 0.35 |
+| of the workers | 5.7, 5.4, 5.8 | 4.6, 4.1, 4.2 | | |
+| of the sites | 1.5, 1.6, 1.4 | 1.2, 1.1, 1.1 | | |
+| MB | 214, 185, 213 | 115, 111, 119 | 60, missed | 30 |
+| MB of the heaviest 5% | not measured | 487, 425, 518 | 200, missed | |
+| rounds | not measured | 165, 162, 167 | 120, missed | 60 |
+| peak memory, GB | 99, 98, 98 | 89, 88, 89 | 60, missed | |
+| **the first 30 s, at 1 query/s:** longest wait, s | 6.1, 8.9, 7.2 | 4.6, 3.0, 4.0 | 2, missed | |
+| p50, s | 1.9, 4.2, 1.8 | 0.76, 0.93, 0.98 | | |
+| core-s | 25.2, 29.0, 22.6 | 14.4, 16.6, 13.7 | | |
+| **a worker killed, 105 queries at 5 queries/s,** one run: refused | not measured | 0 | | |
+| p50; p99, s | not measured | 2.4; 5.0 | p99 of 1.5, missed | |
+| **the load,** one run: seconds | 305 | 195 | 100, missed | 47 |
+| core-s: all; sites; linkers | 7,844; 5,617; 1,499 | 4,498; 3,035; 964 | 3,000, missed | 1,510 |
+| peak memory; disk, GB | 74.3; 41.6 | 50.4; 42.5 | 50, missed | |
+
+Against 0.3.0, the p99 at 5 queries/s fell by 22 to 71%, the bytes by 40 to 46%, and the CPU time by 19 to 26%. **Only the target of no refusals is met.** What is no better, or worse:
+
+- **Run 1's p99 of 22.3 s is worse than all of the third run's (9.0 to 12.1 s), and than run 2 of 0.3.0.** Its slowest 1% had only 166 MB. They waited 11.6 s in the gateway's queue
+  and 5.7 s in the workers'. The machine was 92% busy, against 85% and 87% in runs 2 and 3. No profile shows why these queries waited so much longer than the median one.
+- Bytes, rounds, memory, the p99 with a killed worker and the load's CPU time are those of the third run.
+
+### Queries of 2c379492
+
+Run 2 at 5 queries/s, which was chosen beforehand and is the best of the three: p50 3.3 s and p99 6.1 s, against a limit of 0.012 s. The workers' rows of `derive` and `debit` are omitted.
+
+| typical: the middle fifth | half done | 90% | last | seconds | computing | sending and receiving | waiting for a core | waiting for peers | waiting without a thread | rounds | MB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| admission | | | 0.063 | 0.063 | | | | | | | |
+| gateway queue | | | 0.114 | 0.052 | | | | | | | |
+| load | 0.285 | 0.406 | 0.406 | 0.152 | 0.005 | 0 | 0.027 | 0.041 | 0.079 | 0 | 0 |
+| queue | 0.57 | 0.58 | 0.58 | 0.262 | 0 | 0 | 0 | 0 | 0.261 | 0 | 0 |
+| fetch | 0.705 | 0.723 | 0.723 | 0.139 | 0.003 | 0.001 | 0.016 | 0.033 | 0.086 | 8.45 | 0.023 |
+| permute | 0.854 | 0.969 | 0.969 | 0.136 | 0.009 | 0 | 0.058 | 0.061 | 0.008 | 8.83 | 0.018 |
+| select | 1.79 | 1.81 | 1.81 | 0.95 | 0.016 | 0.007 | 0.105 | 0.361 | 0.461 | 29.8 | 23 |
+| evaluate | 3.08 | 3.08 | 3.08 | 1.28 | 0.063 | 0.029 | 0.3 | 0.63 | 0.258 | 109 | 64.1 |
+| release | 3.2 | 3.21 | 3.21 | 0.12 | 0.005 | 0.002 | 0.028 | 0.081 | 0.005 | 13 | 0.035 |
+| **all worker phases** | 3.2 | 3.21 | 3.21 | 3.04 | 0.102 | 0.04 | 0.535 | 1.21 | 1.16 | 162 | 86.8 |
+| answer | | | 3.25 | | | | | | | | |
+| **slowest 1%,** all worker phases | 6.63 | 6.64 | 6.64 | 6.36 | 0.232 | 0.099 | 1.01 | 2.23 | 2.79 | 200 | 382 |
+| **slowest 1% of run 1,** all worker phases | 23.3 | 23.3 | 23.3 | 11.6 | 0.139 | 0.056 | 0.548 | 4.53 | 6.36 | 169 | 166 |
+
+| machine | seconds | computing | kernel | disk wait | stolen | idle | sent MB/s | disk MB/s | cores of the busiest roles |
+|---|---|---|---|---|---|---|---|---|---|
+| until 90% were answered | 0.094 to 40.8 | 75% | 10% | 0% | 0% | 15% | 1520 | 4.67 | aggregator 18.7, site 5.2, control 1 |
+| the rest | 40.8 to 43.1 | 71% | 12% | 0% | 0% | 17% | 2390 | 1.72 | aggregator 23.1, site 1.2, control 0.8 |
+
+- **The machine was computing.** At 5.7 to 6.4 core-s a query, 5 queries/s need 29 to 32 of the 32 cores. A typical query's workers computed and sent for 0.14 s of its 3.25 s.
+- **There is no long tail across workers.** For a typical query, the last one ends at most 0.12 s after the median one. Each was last in 12 to 19% of the queries.
+- **The slowest queries** were a dense regression (7.0 s, 607 MB, 4.55 times the mean CPU time) and a rate (6.3 s, 157 MB). Both spent the longest in `evaluate`, mostly waiting for peers.
+- The queries' spans cover 2.5 of the workers' 4.1 core-s. This run has no profile of the rest.
+
+### The load of 2c379492
+
+195 s and 4,498 core-s, against a limit of 47 s and 1,510 core-s.
+
+| phase | half done | 90% | last | computing | kernel | disk wait | idle | cores of the busiest roles |
+|---|---|---|---|---|---|---|---|---|
+| parse and commit at 17 sites | 36.1 | 68.7 | 74.1 | 85% | 4% | 0% | 11% | site 25.4, aggregator 1.9 |
+| mix, with the sites' encoding | | | 154 | 61% | 5% | 7% | 27% | site 14.8, linker 3.5, shuffler 2.2 |
+| link | | | 186 | 62% | 10% | 1% | 27% | linker 21.1, site 0.7 |
+| layout | | | 195 | 24% | 2% | 0% | 74% | shuffler 6.2, linker 0.9 |
+
+The last sites to commit have more work: 3.96 and 3.35 times the median site's rows. Against the third run, the mix fell from 97 to 79 s and the linking from 38 to 32 s.
+The load's CPU time is the same, and each was measured once, so the difference may be the machine's.
