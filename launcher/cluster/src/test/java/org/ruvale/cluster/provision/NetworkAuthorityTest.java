@@ -3,6 +3,7 @@ package org.ruvale.cluster.provision;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableMap;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -44,8 +45,9 @@ class NetworkAuthorityTest {
         new ClusterOptions()
             .createEmptyNetwork(
                 CertificateAuthority.create(authorityDirectory), authorityDirectory));
+    // In this order, control has a third organization before the network is complete.
     Map<String, Role> roles =
-        Map.of(
+        ImmutableMap.of(
             "north",
             Role.SITE,
             "mixing",
